@@ -19,6 +19,8 @@ pub(super) struct Notices {
     hole: Option<(Span, Time)>,
     /// The blocks that last had too few holders for a second opinion, and from when until when they were seen to.
     lack: Option<(Span, Time, Time)>,
+    /// Since when other blocks than those of a lasting `lack` have been wanted in their place.
+    other_lack_since: Option<Time>,
     /// The user has heard of a stall, and must hear of its end.
     owes_resumption: bool,
     pub replay: ReplayProgress,
@@ -38,6 +40,7 @@ impl Notices {
             told_stall: None,
             hole: None,
             lack: None,
+            other_lack_since: None,
             owes_resumption: false,
             replay: ReplayProgress::default(),
             repairable_since: now,
@@ -116,9 +119,17 @@ impl Notices {
         }
     }
 
-    /// Takes the blocks of which one more holder is `wanted` now. A holder that is back only for a moment does not end the lack.
+    /// Takes the blocks of which one more holder is `wanted` now. A holder that is back only for a moment does not end the lack,
+    /// and one that is suspected only for a moment does not move it to other blocks.
     pub fn observe_lack(&mut self, now: Time, wanted: Option<Span>) {
-        let Some(blocks) = wanted else { return };
+        let other_since = self.other_lack_since.take().unwrap_or(now);
+        let Some(mut blocks) = wanted else { return };
+        if let Some(told) = self.lasting_lack(now)
+            && !told.overlaps(blocks)
+            && now - other_since < WHOLE_FOR
+        {
+            (blocks, self.other_lack_since) = (told, Some(other_since));
+        }
         let since = self.lack.filter(|&(.., seen)| now - seen < WHOLE_FOR).map_or(now, |(_, since, _)| since);
         self.lack = Some((blocks, since, now));
         if self.lasting_lack(now).is_some() {
@@ -212,6 +223,31 @@ mod tests {
         assert_eq!(name(&notices), Stall::Capacity(BLOCKS));
         notices.observe(at(60), WaitReason::Hole(BLOCKS));
         assert_eq!(name(&notices), Stall::Repairing);
+    }
+
+    /// The stalls that are told while a holder is wanted for each of these blocks in turn, for so many milliseconds.
+    fn told_while_lacking(spells: &[(Span, u64)]) -> Vec<Stall> {
+        let (mut notices, mut now, mut told) = (Notices::new(Time::ZERO), Time::ZERO, Vec::new());
+        for &(blocks, ms) in spells {
+            for _ in 0..ms / 100 {
+                now += Duration::from_millis(100);
+                notices.observe_lack(now, Some(blocks));
+                let stall = notices.name(now, WaitReason::Repair(blocks, Duration::ZERO), None);
+                told.extend(notices.announce(stall).then_some(stall));
+            }
+        }
+        told
+    }
+
+    #[test]
+    fn a_lack_moves_to_other_blocks_only_once_they_have_lacked_a_holder_for_a_while() {
+        let other = Span::new(0, 2);
+        let blinking = [(BLOCKS, 5000), (other, 800), (BLOCKS, 200), (other, 800), (BLOCKS, 200)];
+        assert_eq!(told_while_lacking(&blinking), [Stall::Repairing, Stall::NoWitness(BLOCKS)]);
+        assert_eq!(
+            told_while_lacking(&[(BLOCKS, 5000), (other, 1200)]),
+            [Stall::Repairing, Stall::NoWitness(BLOCKS), Stall::NoWitness(other)]
+        );
     }
 
     #[test]
