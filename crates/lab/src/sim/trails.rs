@@ -26,6 +26,8 @@ pub(super) enum Footstep {
     Paired { reader: ReplicaId, serial: u32, source: ReplicaId },
     /// A marker has arrived. To a client it says that the source in the spec with this `serial` has confirmed the inputs before `end`.
     Confirmed { reader: ReplicaId, to: Node, serial: u32, end: u32 },
+    /// A client has been told, in answer to the spec with this `serial`, that a replica has no inputs from `end` on.
+    Held { reader: ReplicaId, from: Node, serial: u32, end: u32 },
     /// A replica's peer has been given inputs for it.
     Fed { reader: ReplicaId, from: Node, serial: u32, positions: Range<u32> },
     /// A client has been given a replica's outputs.
@@ -66,6 +68,9 @@ impl Footstep {
             Message::Spec(ref spec) => {
                 let source = spec.source.as_ref().filter(|it| Identity::of(&it.contact.id).node == to)?;
                 Some(Footstep::Paired { reader: spec.id, serial: spec.serial, source: source.id })
+            }
+            Message::Status(ref it) => {
+                Some(Footstep::Held { reader: it.id, from, serial: it.serial, end: it.received })
             }
             Message::Outputs { from: source, ref rows, .. } if rows.count() > 0 => {
                 Some(Footstep::Copied { source, from, positions: rows.start..rows.end() })
@@ -140,6 +145,11 @@ impl Trails {
                     source.confirmed = source.confirmed.max(end);
                 }
             }
+            Footstep::Held { reader, from, serial, end } => {
+                if let Some(reader) = self.replicas.get_mut(&reader).filter(|it| it.peer == from) {
+                    reader.forget_untaken(serial, end);
+                }
+            }
             Footstep::Subscribed { .. } | Footstep::Paired { .. } | Footstep::Fed { .. } => {
                 self.newest.push(footstep)
             }
@@ -205,6 +215,17 @@ impl Replica {
         self.subscriptions.clear();
         if self.neighbours.last().is_none_or(|last| last.id != id) {
             self.neighbours.push(Neighbour { id, serial, confirmed: 0 });
+        }
+    }
+
+    /// Rows that are offered are not always taken. Those that it lacks will not be its parent's, nor an earlier source's if it reads a
+    /// neighbour now.
+    fn forget_untaken(&mut self, serial: u32, end: u32) {
+        if let Some(parent) = &mut self.parent {
+            parent.positions = parent.positions.min(end);
+        }
+        if self.subscriptions.is_empty() && self.neighbours.last().is_some_and(|it| it.serial <= serial) {
+            self.fed.iter_mut().filter(|it| it.0.is_some()).for_each(|it| it.1.truncate(end));
         }
     }
 
@@ -298,7 +319,69 @@ impl Positions {
         }
     }
 
+    fn truncate(&mut self, end: u32) {
+        self.0.iter_mut().for_each(|range| range.end = range.end.min(end));
+    }
+
     fn contains(&self, position: u32) -> bool {
         self.0.iter().rev().any(|range| range.contains(&position))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_protocol::SessionId;
+
+    use super::*;
+
+    const SESSION: Session = Session(0);
+    const CLIENT: Node = Node(0);
+    const FRONT: Span = Span::new(0, 4);
+    const BACK: Span = Span::new(4, 8);
+
+    fn id(epoch: u32) -> ReplicaId {
+        ReplicaId { session: SessionId(1), epoch, nonce: 0 }
+    }
+
+    /// Replica 2 is offered ten rows that came from replica 1, on another peer. Then it reads replica 3 on its own peer, and says
+    /// that it has `held` so many. Whether row 9 has come through replica 3.
+    fn is_the_neighbour_s(is_inherited: bool, held: u32) -> bool {
+        let (far, near, mut trails) = (Node(1), Node(2), Trails::default());
+        let open = |epoch, peer, span, parent| Footstep::Opened {
+            session: SESSION,
+            id: id(epoch),
+            client: CLIENT,
+            peer,
+            span,
+            parent,
+        };
+        let (first_reader, parent) = if is_inherited {
+            (id(4), Some(Parent { id: id(4), positions: 10, is_kept: false }))
+        } else {
+            (id(2), None)
+        };
+        for footstep in [
+            open(1, far, FRONT, None),
+            open(4, near, BACK, None),
+            open(2, near, BACK, parent),
+            open(3, near, FRONT, None),
+            Footstep::Subscribed { reader: first_reader, serial: 1, source: id(1) },
+            Footstep::Fed { reader: first_reader, from: far, serial: 1, positions: 0..10 },
+            Footstep::Paired { reader: id(2), serial: 2, source: id(3) },
+            Footstep::Held { reader: id(2), from: near, serial: 2, end: held },
+            Footstep::Copied { source: id(2), from: near, positions: 9..10 },
+        ] {
+            trails.note(footstep);
+            trails.end_window();
+        }
+        let row = Row { all: &trails.replicas, own: &trails.sessions[&SESSION].replicas, position: 9 };
+        row.has_passed(&[(near, FRONT), (near, BACK)])
+    }
+
+    #[test]
+    fn a_row_is_an_earlier_source_s_only_if_it_was_taken_from_that() {
+        for is_inherited in [false, true] {
+            assert_eq!([9, 10].map(|held| is_the_neighbour_s(is_inherited, held)), [true, false]);
+        }
     }
 }
