@@ -407,10 +407,15 @@ impl Pipeline {
     /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
     fn drop_rows_of_leavers(&mut self, progress: &Progress<'_>) {
         let awaited = progress.length() - u32::from(!progress.is_sampling);
-        for leaver in self.replicas.route.iter().filter(|hop| !self.replicas.target.contains(hop)) {
-            let is_last = leaver.span.end == self.blocks.end;
-            let log = if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(leaver.span.end) };
+        let leavers = self.replicas.route.iter().filter(|hop| !self.replicas.target.contains(hop));
+        for boundary in Vec::from_iter(leavers.map(|hop| hop.span.end)) {
+            let is_last = boundary == self.blocks.end;
+            let log = if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(boundary) };
             log.into_iter().for_each(|log| log.truncate(awaited));
+            // The rows that take their place are another hop's, and must not go to a replica that still reads the leaver.
+            for reader in self.replicas.iter_mut().filter(|it| it.span.start == boundary) {
+                reader.feeder.set_until(reader.feeder.until().min(awaited));
+            }
             self.may_hold_old_rows = true;
         }
     }
@@ -562,6 +567,7 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::activation_log::tests::tokens;
     use crate::client::pipeline::testing::*;
 
     #[test]
@@ -591,6 +597,37 @@ mod tests {
             rig.pipeline.replicas.is_vouched_for(LENGTH - 1)
         });
         assert_eq!(is_vouched_for, [true, false]);
+    }
+
+    /// The end of the rows that the client sends replica 3, which has three and whose share ends at `until`, from five saved ones.
+    fn end_of_replay(until: u32, meanwhile: impl FnOnce(&mut Rig)) -> Option<u32> {
+        let adverts = [holder(1, FRONT), holder(2, BACK), holder(3, BACK), holder(4, FRONT)];
+        let mut rig = Rig::new(adverts, &[1, 2]);
+        rig.cover(&[3]);
+        rig.pipeline.send_specs(Time::ZERO, &mut rig.shared, &progress());
+        rig.answer(3, 1, 3, 0);
+        rig.replica(3).feeder.set_until(until);
+        meanwhile(&mut rig);
+        let replica = rig.pipeline.replicas.iter_mut().find(|it| it.peer() == id(3)).unwrap();
+        replica.feed(Time::ZERO, &mut rig.shared, &tokens(0..5), true);
+        std::iter::from_fn(|| rig.shared.outbox.pop()).find_map(|output| match output {
+            Output::Send { message: Message::Inputs { rows, .. }, .. } => Some(rows.end()),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn the_last_step_of_a_replay_ends_with_the_client_s_share() {
+        assert_eq!([4, 5].map(|until| end_of_replay(until, |_| {})), [Some(4), Some(5)]);
+    }
+
+    #[test]
+    fn a_share_loses_the_rows_of_undelivered_tokens_when_their_hop_leaves_the_route() {
+        end_of_replay(LENGTH, |rig| {
+            rig.aim_at(&[4, 2]);
+            rig.pipeline.drop_rows_of_leavers(&progress());
+            assert_eq!(rig.replica(3).feeder.until(), LENGTH - 1);
+        });
     }
 
     #[test]

@@ -432,7 +432,7 @@ impl Replica {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
-        let rows = match feed.take_step(log) {
+        let rows = match feed.take_step_before(log, until) {
             Some(step) => Some(step),
             None if !feed.has_bulk(log) || outbox.backpressured.contains(&self.advert.contact.id) => {
                 return None;
