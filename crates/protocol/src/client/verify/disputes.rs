@@ -401,7 +401,7 @@ impl Verifier {
         if gaps.is_empty() {
             return None;
         }
-        let barred = self.barred_from(index);
+        let barred = Some(self.barred_from(index)).filter(|barred| !barred.is_empty())?;
         let (barred, usable): (Vec<_>, Vec<_>) = holders(shared, 0)
             .filter(|(peer, _)| !besides.contains(peer))
             .partition(|(peer, _)| barred.contains(peer));
