@@ -4,7 +4,6 @@ import json
 import subprocess
 import time
 
-import pytest
 from harness import ENVIRONMENT, RELAY
 
 PROMPT = ",".join(["1"] * 800)
@@ -16,7 +15,6 @@ class WildEstimate(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=WildEstimate, reason="journal/bugs/p9k-an-estimate-ignores-a-second-replay.md")
 def test_an_estimate_follows_the_replay_that_will_end_first(swarm):
     first = swarm.serve("0..8", QUICK)
     ask = f"generate --json --join {swarm.join} --ids {PROMPT} --max-tokens 2000"

@@ -145,3 +145,20 @@ pub(super) fn is_long_prefill(prefill: Duration, compute: Duration) -> bool {
 pub(super) fn token_ids(tokens: &ActivationLog, count: u32) -> Vec<u32> {
     tokens.values(0, count).iter().map(|&token| token as u32).collect()
 }
+
+/// How far some replicas have come in a replay.
+pub(super) struct CatchUp {
+    /// Which they are.
+    pub epochs: Vec<u32>,
+    /// The positions that all of them have computed.
+    pub done: u32,
+    /// The longest that one of them is quoted.
+    pub queue: Duration,
+}
+
+impl CatchUp {
+    pub fn with(mut self, other: CatchUp) -> CatchUp {
+        self.epochs.extend(other.epochs);
+        CatchUp { epochs: self.epochs, done: self.done.min(other.done), queue: self.queue.max(other.queue) }
+    }
+}

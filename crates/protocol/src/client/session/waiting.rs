@@ -166,6 +166,7 @@ impl Session {
             && done + PAGE_POSITIONS < total
         {
             self.notices.replay.on_queue(now, self.verifier.longest_quote(shared));
+            self.notices.replay.on_successor(now, self.verifier.successor(shared, total));
             if let Some(event) = self.notices.replay.report(now, done, total, predicted) {
                 self.tell(now, shared, event);
             }

@@ -26,7 +26,7 @@ use self::second_opinion::SecondOpinion;
 use self::side::Side;
 use super::pipeline::Pipeline;
 use super::prefix_cache::Retained;
-use super::progress::{Progress, WaitReason};
+use super::progress::{CatchUp, Progress, WaitReason};
 use super::replica::Replica;
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
@@ -116,6 +116,16 @@ impl Verifier {
 
     pub fn prefilled(&self, length: u32) -> u32 {
         self.sides.iter().map(|side| side.pipeline.prefilled(length).0).min().unwrap_or(0)
+    }
+
+    /// How far the session would be with each pipeline's target in place of its route, if any has a target that is under way.
+    pub fn successor(&self, shared: &Shared, length: u32) -> Option<CatchUp> {
+        let pipelines = || self.sides.iter().map(|side| &side.pipeline);
+        pipelines().find_map(|it| it.catch_up(shared, it.target(), length))?;
+        let chains = pipelines().map(|it| {
+            it.catch_up(shared, it.target(), length).or_else(|| it.catch_up(shared, it.route(), length))
+        });
+        chains.reduce(|a, b| Some(a?.with(b?)))?
     }
 
     /// Whether some pipeline has blocks that it cannot pass now.
