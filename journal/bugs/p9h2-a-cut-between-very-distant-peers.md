@@ -1,16 +1,30 @@
 # P9h2. A cut between very distant peers pauses a session for over 10 s
 
-**Status:** open (waits)
+**Status:** fixed
 
 **How it showed.** In an attack on [P9h](p9h-a-cut-between-distant-peers.md), with round trips of 400 ms. The holders of the first two hops are cut off from each other, and the client reaches
 all. On each of 10 seeds the longest wait was 10.4 to 11.6 s. Nobody was told `capacity`. At 250 ms no wait was over 10 s. It was not run on the code before that fix.
 
-**Cause.** Not traced. A [bridge](p9f-many-bridges.md) goes up only after time-outs that grow with the round trip, and the client must then carry the rows.
+**Cause.** A [bridge](p9f-many-bridges.md) went up only once the reader had not heard its source for both peers' time-outs together. Those allow for rows ahead and for slow start, and came to about 5 s.
+By then the source had been blamed and replaced. The new route lay across the same cut, so the session was cut back, and all rows were carried from the first.
 
-**Tried.** Nothing yet. Left to try: put the bridge up as soon as the link counts as failed, which at this distance is sooner.
+**Fix.** After the first token a bridge is due at the latest a second beyond a dial between the two, and as before no sooner than 1.5 s (`Pipeline::watch_source`). That does not hold if the source says that its
+uplink is full. On a route that has yielded a token the link counts as failed a second beyond one round trip, since no dial is needed. Otherwise the wait was called `capacity` from 600 ms on.
+That holds only for round trips under a second: with longer ones a healthy world was told `repairing`.
 
-**Test.** `a_cut_between_very_distant_peers_is_bridged_within_ten_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+| round trip | median of a run's longest wait | runs over 10 s | sessions told `capacity` |
+| --- | --- | --- | --- |
+| 20 ms | 1.8 s, as before | 0 | 0 |
+| 150 ms | 5.1 to 4.1 s | 0 | 0 |
+| 400 ms | 11.1 to 4.9 s | 12 to 0 | 0 |
+| 400 ms, with `real_transport` | 12.0 to 7.3 s | 12 to 0 | 0 |
+| 600 ms | 13.5 to 7.0 s | 12 to 0 | 60 to 0 |
+| 800 ms | 15.7 to 8.4 s | 12 to 0 | 94 to 0 |
 
-**Cost.** None.
+Each row is of the same 12 fresh seeds, with 8 sessions. Sparing a bridged hop the rows that it has already was tried too. It gained in some worlds and lost in others, and was not kept.
 
-**Known issue.** Where round trips take 400 ms, a cut between two peers of a chain pauses its sessions for about 11 s, although the client reaches both.
+**Test.** `a_cut_between_very_distant_peers_is_bridged_within_ten_seconds` and the test after it, in `crates/lab/tests/simulation/notices.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** Between distant peers the client may carry rows for a link that was only held up for some seconds.

@@ -150,7 +150,7 @@ fn a_cut_between_peers_is_not_called_a_shortage() {
     cut_between_peers_is_no_shortage(include_str!("worlds/roomy.toml"));
 }
 
-pub fn cut_between_peers_is_no_shortage(world: &str) {
+fn cut_between_peers_is_no_shortage(world: &str) {
     /// Nothing passes between these two groups.
     struct Apart([Vec<Node>; 2]);
     impl Tap for Apart {
@@ -185,6 +185,18 @@ fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
 fn a_cut_between_distant_peers_is_not_called_a_shortage() {
     let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
+}
+
+#[test]
+fn a_cut_between_very_distant_peers_is_bridged_within_ten_seconds() {
+    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[400]]"));
+}
+
+#[test]
+fn nor_is_it_called_a_shortage_if_they_are_further_apart_still() {
+    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[600]]"));
 }
 
 /// Passes on each stall that a user is told of.

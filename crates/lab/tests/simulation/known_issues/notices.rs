@@ -4,7 +4,7 @@ use relay_lab::check::Breach;
 use relay_lab::fuzz::Symptom;
 
 use super::runs;
-use crate::notices::{cut_between_peers_is_no_shortage, storms_lack};
+use crate::notices::storms_lack;
 
 // Known issue: journal/bugs/k14e-notices-in-rare-storms.md
 #[test]
@@ -55,12 +55,4 @@ fn a_wait_of_six_seconds_has_a_notice_where_every_token_takes_five() {
     for run in runs(include_str!("../worlds/blinking-slow-holder.toml")) {
         run.must_not(Breach::SilentWait, "a long wait had no notice");
     }
-}
-
-// Known issue: journal/bugs/p9h2-a-cut-between-very-distant-peers.md
-#[test]
-#[should_panic(expected = "a session waited for")]
-fn a_cut_between_very_distant_peers_is_bridged_within_ten_seconds() {
-    let world = include_str!("../worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
-    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[400]]"));
 }
