@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{LATEST_REFUSAL, NOTICE_AFTER, SLOW_TOKEN};
+use crate::limits::{LATEST_REFUSAL, LONGEST_TOKEN, NOTICE_AFTER, SLOW_TOKEN};
 use crate::server::{Budget, Conditions};
 use crate::time::to_ms;
 use crate::{Class, Load, Span};
@@ -61,7 +61,11 @@ pub(super) fn hop_to_blame(hops: &[HopTime], waited: Duration, send_ms: f32, tok
     let delay_ms = |hop: &HopTime| hop.queue_ms + hop.shared_ms - hop.idle_ms;
     // A hop can work on only those rows that have passed the queues before it.
     let bulk_ms = longest(|hop| hop.queue_ms) + longest(|hop| hop.shared_ms).max(send_ms);
-    let is_late = to_ms(waited) + UNFORESEEN * bulk_ms + token_ms > to_ms(LATEST_REFUSAL);
+    // Where a token takes this long, its forecast is mostly others' batches, and a shorter prefill rides in the same ones. A newcomer
+    // that has only just asked still doubts that, as another chain may be better. Later, each that it turns down makes all others late.
+    let is_believed = waited >= NOTICE_AFTER && token_ms >= bulk_ms.max(to_ms(LONGEST_TOKEN));
+    let margin = if is_believed { 1.0 } else { UNFORESEEN };
+    let is_late = to_ms(waited) + margin * bulk_ms + token_ms > to_ms(LATEST_REFUSAL);
     let is_delayed = to_ms(waited) + longest(delay_ms) >= to_ms(NOTICE_AFTER);
     (0..hops.len())
         .max_by(|&a, &b| delay_ms(&hops[a]).total_cmp(&delay_ms(&hops[b])))
@@ -88,11 +92,16 @@ mod tests {
         assert_eq!(hop_to_blame(&[hop(0.0, 40_000.0)], Duration::from_millis(500), 0.0, 100.0), None);
     }
 
-    // Known issue: journal/bugs/admission-a-slow-swarm-turns-down-every-chain.md
     #[test]
-    #[should_panic(expected = "was turned down")]
     fn nor_are_they_by_a_newcomer_that_has_lost_some_seconds_and_would_still_be_in_time() {
         let blamed = hop_to_blame(&[hop(0.0, 10_000.0)], Duration::from_secs(3), 0.0, 12_000.0);
         assert!(blamed.is_none(), "an idle chain that would yield its token after 25 s was turned down");
+    }
+
+    #[test]
+    fn nor_is_a_shared_chain_in_a_slow_swarm_until_its_forecast_itself_is_late() {
+        let hops = [HopTime { queue_ms: 1000.0, idle_ms: 2200.0, shared_ms: 6500.0 }];
+        let blamed = [6, 8, 10].map(|waited| hop_to_blame(&hops, Duration::from_secs(waited), 0.0, 12_000.0));
+        assert_eq!(blamed, [None, None, Some(0)]);
     }
 }
