@@ -18,6 +18,6 @@ On 40 seeds each, those with a newcomer that went first fell from 6 to none with
 **Test.** `after_a_cut_those_who_starved_go_first_on_a_peer_that_none_of_them_used` and the test after it in `crates/lab/tests/simulation/admission.rs`.
 
 **Attacked.** Independently, on 20 fresh seeds each, with six holders abroad. At a round trip of 400 ms, seeds with a newcomer that went first fell from 11 to none. At 50 ms they
-stayed at 5, which is [W3c](w3c-a-cut-between-near-regions.md).
+stayed at 5, which was [W3c](w3c-a-cut-between-near-regions.md), since fixed.
 
 **Cost.** If the only peer of a region held the whole model and vanishes, first tokens take 3 to 6 s longer for up to four minutes. A stranger can bring that about with one invented peer, where it needed three.

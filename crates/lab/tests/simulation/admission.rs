@@ -86,6 +86,22 @@ fn so_they_do_among_many_such_peers_and_at_the_end_of_a_long_path() {
 }
 
 #[test]
+fn those_who_starved_go_first_after_a_cut_between_near_regions() {
+    let world = include_str!("worlds/heal.toml")
+        .replace(r#""abroad", count = 1"#, r#""abroad", count = 6"#)
+        .replace("[[20, 200], [200, 30]]", "[[20, 50], [50, 20]]");
+    runs(&world).for_each(|run| run.must_not(Breach::Overtaken, "a newcomer went first"));
+}
+
+#[test]
+fn so_they_do_after_a_cut_within_one_region() {
+    let world = include_str!("worlds/heal.toml")
+        .replace(r#""abroad", count = 1"#, r#""abroad", count = 6"#)
+        .replace("[[20, 200], [200, 30]]", "[[20, 20], [20, 20]]");
+    runs(&world).take(10).for_each(|run| run.must_not(Breach::Overtaken, "a newcomer went first"));
+}
+
+#[test]
 fn clients_that_are_long_gone_do_not_delay_first_tokens() {
     for history in runs(include_str!("worlds/gone-clients.toml")).map(Run::finish) {
         for session in history.sessions.iter().filter(|session| session.asked_ms >= 60_000) {

@@ -40,13 +40,3 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
         assert!(refused.all(|session| session.routes.is_empty()), "a prefill was begun in vain");
     }
 }
-
-// Known issue: journal/bugs/w3c-a-cut-between-near-regions.md
-#[test]
-#[should_panic(expected = "a newcomer went first")]
-fn those_who_starved_go_first_after_a_cut_between_near_regions() {
-    let world = include_str!("../worlds/heal.toml")
-        .replace(r#""abroad", count = 1"#, r#""abroad", count = 6"#)
-        .replace("[[20, 200], [200, 30]]", "[[20, 50], [50, 20]]");
-    runs(&world).for_each(|run| run.must_not(Breach::Overtaken, "a newcomer went first"));
-}

@@ -136,6 +136,8 @@ pub(crate) struct CutOffChain {
     pub round_trip: Duration,
     /// No peer near them is left.
     pub is_whole_region: bool,
+    /// They have no room for all the sessions that the other peers have, so some of those may be starving among them.
+    pub is_too_small: bool,
 }
 
 /// Reading the table.
@@ -186,7 +188,16 @@ impl Membership {
             since: group[0].0,
             round_trip: group.iter().map(|(_, it)| self.round_trip(it.contact.id)).max()?,
             is_whole_region: group.iter().all(|(_, it)| self.was_last_of_its_region(it)),
+            is_too_small: (0..self.blocks).any(|block| self.have_too_little_room(group, block)),
         })
+    }
+
+    /// Whether the peers that are `down` have less KV cache to spare in `block` than those that are up have in use.
+    fn have_too_little_room(&self, down: &[(Time, &Advert)], block: u16) -> bool {
+        let holds = |it: &&Advert| it.span.contains(block);
+        let spare = down.iter().map(|&(_, it)| it).filter(holds).map(|it| u64::from(it.load.spare_positions));
+        let used = self.live().map(|it| &**it).filter(holds).map(|it| u64::from(it.used_positions()));
+        spare.sum::<u64>() < used.sum()
     }
 
     /// Whether a peer that is down is far from this node, and from every peer that is up.
