@@ -21,4 +21,4 @@ On 100 fresh seeds of the test's world, such waits fell from 309 to none. With t
 refusals doubled, which was not told apart from [the turning down of late chains](admission-prefills-begun-in-vain.md).
 
 **Cost.** In those two worlds refusals rose from 86 to 89% and from 88 to 90%. In the second, long prompts are slower: 661 had their first token after 30 s, where 621 had. One slow session with a short hop, a stranger's too, slows a slow peer's prefills to a fifth of their idle rate at worst.
-With only seven requests in the test's world, refusals rose from 21 to 43%, on 20 seeds in which nobody had waited 10 s. A draft of this fix refused 41% with no chain ever turned down, so most of that is the smaller share.
+With only seven requests in the test's world, refusals rose from 21 to 43%, on 20 seeds in which nobody had waited 10 s. A draft of this fix refused 41% with no chain ever turned down, so most of that is the smaller share. That is [an open bug](admission-a-slow-swarm-refuses-a-light-load.md).

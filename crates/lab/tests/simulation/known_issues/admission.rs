@@ -40,3 +40,19 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
         assert!(refused.all(|session| session.routes.is_empty()), "a prefill was begun in vain");
     }
 }
+
+// Known issue: journal/bugs/admission-a-slow-swarm-refuses-a-light-load.md
+#[test]
+#[should_panic(expected = "a lightly loaded swarm refused")]
+fn a_slow_swarm_whose_spans_overlap_serves_most_of_a_light_load() {
+    let world = include_str!("../worlds/prefills.toml")
+        .replace("pin = [0, 4]", "pin = [0, 5]")
+        .replace("pin = [4, 8]", "pin = [1, 11]")
+        .replace("pin = [8, 12]", "pin = [7, 12]")
+        .replace("sessions = 60", "sessions = 3");
+    let sessions: Vec<_> = runs(&world).flat_map(|run| run.finish().sessions).collect();
+    let longest_ms = sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
+    let refused = sessions.iter().filter(|session| session.end == End::Refused).count();
+    assert!(4 * refused <= sessions.len(), "a lightly loaded swarm refused {refused} of {}", sessions.len());
+    assert!(longest_ms <= 10_000, "a running session waited for {longest_ms} ms");
+}
