@@ -29,7 +29,7 @@ harder `overload`. Counting only steps against an uplink's spare rate changed no
 `a_newcomer_waits_for_peers_to_move_to_a_thin_block_unless_the_whole_swarm_is_full` in `crates/protocol/src/client/pipeline/replan.rs`.
 
 **Attacked.** Independently, by crashing one of the thin block's five holders in the test's world, on 60 fresh seeds each with long prompts and with more sessions. Refusals fell from 59 to 33% and from 46 to 17%.
-On 3 of those 120 seeds one session then waited for room under `capacity`, for up to 55 s, where none had: the holders that are left have only just room for all. With quick links, where this reserve never set in, that
+On 3 of those 120 seeds one session then waited for room under `capacity`, for up to 55 s, where none had: the holders that are left have [only just room for all](w2b-the-room-that-is-left-is-in-scraps.md). With quick links, where this reserve never set in, that
 was so before too, on each of 60 seeds. A swarm that is full throughout refused as many as before. One slow peer with a huge cache in one block makes such a swarm count as empty, but brought no long wait.
 
 **Cost.** A thin block takes more sessions than its holders could replay in time, while the swarm is under a third full. Where no peer can move to it, as with pinned

@@ -56,3 +56,16 @@ fn a_slow_swarm_whose_spans_overlap_serves_most_of_a_light_load() {
     assert!(4 * refused <= sessions.len(), "a lightly loaded swarm refused {refused} of {}", sessions.len());
     assert!(longest_ms <= 10_000, "a running session waited for {longest_ms} ms");
 }
+
+// Known issue: journal/bugs/w2b-the-room-that-is-left-is-in-scraps.md
+#[test]
+#[should_panic(expected = "an admitted session starved")]
+fn the_holders_that_are_left_have_room_for_each_whole_session() {
+    let world = include_str!("../worlds/scraps.toml");
+    let quick_links = world.replace("up_mbit = 20", "up_mbit = 1000");
+    for history in runs(world).take(10).chain(runs(&quick_links).take(10)).map(Run::finish) {
+        let longest_ms =
+            history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
+        assert!(longest_ms <= 10_000, "an admitted session starved for {longest_ms} ms");
+    }
+}
