@@ -9,8 +9,13 @@
 Meanwhile the session avoids peers that have lied to it, or waits to share the holders out anew, and another client's newcomer can use them at once. Only the session's own client holds
 verified newcomers back. In 2110869 its holders' answers were late by fits, behind the newcomer's prefill, and it started anew 200 s later than before.
 
-**Tried.** A prompt's notice now ends as soon as two holders answer. That changed neither of the two seeds that it was tried on. Left to try: refuse a prompt that has been told of the lack for
-10 s, or tell the remaining holders to keep verified newcomers out.
+**Tried.** A prompt's notice now ends as soon as two holders answer. That changed neither of the two seeds that it was tried on.
+
+A session that lacks a holder was also made to tell the remaining holders that it starves, as one that lacks room does. That mended 2113243 and 2202956, but not 2211240, and 2110869, which had come to pass,
+failed again: a newcomer that had been let in between two spells of the lack had its first token before the session. On 400 fresh seeds with `--liars` nothing changed. It was not kept, because a
+holder cannot tell a verified newcomer from an ordinary one. One verified session would have all ordinary requests refused for as long as it lacks a holder, which refusing them does not give it.
+
+Left to try: a new message that keeps only verified newcomers out. Refusing a prompt that has been told of the lack for 10 s would not do, since in 2113243 and 2202956 a session that had had tokens was passed.
 
 **Test.** `no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
 
