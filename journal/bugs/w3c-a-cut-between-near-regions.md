@@ -14,7 +14,9 @@ Refusals and long waits were as before. So they were in a loaded swarm of four w
 
 **Test.** `those_who_starved_go_first_after_a_cut_between_near_regions` and the test after it in `crates/lab/tests/simulation/admission.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 20 fresh seeds each. Seeds with a newcomer that went first fell from 6 to none with a cut just after the sessions began, and from 4 to none with four sessions. With those and a cut of 70 s they
+stayed at 5: the replicas of the absent clients had expired, so the load seemed to fit. A missing chain that has once been too small now stays so, and none of the 20 fails:
+`so_they_do_after_such_a_cut_that_outlasts_their_replicas`. The delay below therefore no longer ends early when the load falls.
 
 **Cost.** If one or two peers that hold the whole model vanish from a swarm whose sessions would not all have fitted on them, first tokens take 3 s longer for up to four minutes. A stranger can bring that
 about with one invented peer, as it could with a distant one.

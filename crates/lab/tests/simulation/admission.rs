@@ -6,7 +6,7 @@ use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 use relay_lab::world::Session;
 
-use crate::known_issues::{Run, runs};
+use crate::known_issues::{Run, runs, runs_of_seeds};
 
 #[test]
 fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
@@ -99,6 +99,19 @@ fn so_they_do_after_a_cut_within_one_region() {
         .replace(r#""abroad", count = 1"#, r#""abroad", count = 6"#)
         .replace("[[20, 200], [200, 30]]", "[[20, 20], [20, 20]]");
     runs(&world).take(10).for_each(|run| run.must_not(Breach::Overtaken, "a newcomer went first"));
+}
+
+#[test]
+fn so_they_do_after_such_a_cut_that_outlasts_their_replicas() {
+    let world = include_str!("worlds/heal.toml")
+        .replace(r#""abroad", count = 1"#, r#""abroad", count = 6"#)
+        .replace("[[20, 200], [200, 30]]", "[[20, 50], [50, 20]]")
+        .replace("open_sessions = 12", "open_sessions = 4")
+        .replace("count = 2, share = 1", "count = 2, share = 6")
+        .replace("for_s = 25", "for_s = 70")
+        .replace("at_s = 32", "at_s = 77")
+        .replace("measure_s = 38", "measure_s = 83");
+    runs_of_seeds(&world, 101..121).for_each(|run| run.must_not(Breach::Overtaken, "a newcomer went first"));
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub(super) struct Absentees {
     are_awaited: bool,
     /// When a whole chain of peers was last seen to be cut off.
     chain_missed: Option<Time>,
+    /// When such a chain was last seen to be too small for the swarm's sessions.
+    chain_outgrown: Option<Time>,
     /// How long the sessions beyond that cut would need for their next token.
     heal_time: Duration,
     /// Until when those that are back keep newcomers out. By then each has either resumed or said that it starves.
@@ -68,9 +70,11 @@ impl Absentees {
         mut silent: impl Iterator<Item = Time>,
     ) {
         let CutOffChain { peers, since, round_trip, is_whole_region, is_too_small } = chain;
+        // The replicas of those who are beyond the cut expire while it lasts, and then no longer count as load.
+        self.chain_outgrown = if is_too_small { Some(now) } else { self.chain_outgrown };
         if peers >= PEERS_OF_A_CUT
             || is_whole_region
-            || is_too_small
+            || self.chain_outgrown >= Some(since)
             || silent.any(|at| (at - since).max(since - at) < CUT_SPREAD)
         {
             self.chain_missed = Some(now);
