@@ -27,7 +27,8 @@ until then a live holder cannot be told from a dead one. Asking sooner would hav
 **Test.** `a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
 `so_is_one_behind_a_thin_downlink_on_real_connections` in `crates/lab/tests/simulation/notices.rs`, and a unit test in `coverage/watch.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 40 fresh seeds each of the thin downlink on real connections. With a round trip of 150 ms and 25 sessions, holes that were told late fell from 132 to 37 of 1,000, so some still are.
+A freeze of 2 s, and half the downlink with no fault, brought no false `no_holder`.
 
 **Cost.** None.
 

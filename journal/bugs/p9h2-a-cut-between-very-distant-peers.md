@@ -25,6 +25,7 @@ Each row is of the same 12 fresh seeds, with 8 sessions. Sparing a bridged hop t
 
 **Test.** `a_cut_between_very_distant_peers_is_bridged_within_ten_seconds` and the test after it, in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, together with a bridge that starts at the first row which its hop lacks, on 10 fresh seeds each. The cut was both ways, one way, flapping, or before the last hop, at 500 ms, and at 300 ms with
+`real_transport` and much jitter. Runs with a wait of over 10 s fell from 45 of 80 to none. [Long sessions](p9h4-a-cut-under-long-sessions.md) still wait longer, and the fix brought [a rare false notice](p9h3-a-slow-far-link-is-called-cut.md).
 
 **Cost.** Between distant peers the client may carry rows for a link that was only held up for some seconds.

@@ -150,7 +150,7 @@ fn a_cut_between_peers_is_not_called_a_shortage() {
     cut_between_peers_is_no_shortage(include_str!("worlds/roomy.toml"));
 }
 
-fn cut_between_peers_is_no_shortage(world: &str) {
+pub fn cut_between_peers_is_no_shortage(world: &str) {
     /// Nothing passes between these two groups.
     struct Apart([Vec<Node>; 2]);
     impl Tap for Apart {

@@ -46,3 +46,28 @@ fn a_wait_of_six_seconds_has_a_notice_where_every_token_takes_five() {
         run.must_not(Breach::SilentWait, "a long wait had no notice");
     }
 }
+
+// Known issue: journal/bugs/p9h3-a-slow-far-link-is-called-cut.md
+#[test]
+#[should_panic(expected = "a sound chain was said to be under repair")]
+fn a_healthy_chain_of_very_distant_peers_is_not_said_to_be_under_repair() {
+    let world = include_str!("../worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 6")
+        .replace("measure_s = 40", "measure_s = 50")
+        .replace("[[20]], jitter = 0.1", "[[850]], jitter = 0.2, real_transport = true")
+        .replace("step_ms = 1,", "step_ms = 60,");
+    super::runs_of_seeds(&world, 700..1900)
+        .for_each(|run| run.must_not(Breach::FalseRepairing, "a sound chain was said to be under repair"));
+}
+
+// Known issue: journal/bugs/p9h4-a-cut-under-long-sessions.md
+#[test]
+#[should_panic(expected = "capacity was said of a cut between peers")]
+fn a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too() {
+    let world = include_str!("../worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 6")
+        .replace("[[20]], jitter = 0.1", "[[200]], jitter = 0.1, real_transport = true")
+        .replace("median = 32, sigma = 0, max = 32", "median = 600, sigma = 0.5, max = 1500")
+        .replace("up_mbit = 1000", "up_mbit = 40");
+    crate::notices::cut_between_peers_is_no_shortage(&world);
+}
