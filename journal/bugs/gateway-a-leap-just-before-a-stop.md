@@ -14,7 +14,8 @@ It is saved at each tidying. Those come at the start, a second later, and then e
 **Test.** In `crates/gateway/src/response_store.rs`: `so_it_does_one_that_comes_right_after_the_date_was_put_right`, `a_date_that_leaps_between_two_gateways_or_in_many_small_steps_removes_no_response`
 and `a_response_expires_on_a_gateway_that_is_killed_every_few_seconds`. Those in `response_ages.rs` have reboots, a shared folder and a damaged file.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with real gateways. One ran throughout while 30 others each stored a response and were killed. The files' dates leapt by up to 41 years, during runs and between them,
+and the file of ages was cut short or deleted six times. Nothing was lost, and no age was overstated. [A shifted monotonic clock](gateway-a-shifted-clock-proves-an-age.md) did lose one, which is fixed.
 
 **Cost.** Time with the machine off cannot be told from a leap, so it does not count. On a machine that is on for 8 hours a day, a response stays for 90 days, and takes its room for as long. The time between two gateways is
 lost if the machine was restarted, and always outside Linux. Responses from an older build get 30 days anew. There is a new file, `responses.ages`, with 70 bytes for each response, and the ages are in memory too.

@@ -75,7 +75,14 @@ impl Uptime {
     /// A suspend is left out, since the machine learns its length from the clock that gives the date.
     #[cfg(target_os = "linux")]
     pub fn now() -> Option<Uptime> {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        Uptime::by("/proc".as_ref())
+    }
+
+    /// A container may have its clock shifted from the machine's, and then counts as another boot.
+    #[cfg(target_os = "linux")]
+    fn by(proc: &std::path::Path) -> Option<Uptime> {
+        let shift = fs::read_to_string(proc.join("self/timens_offsets")).unwrap_or_default();
+        let boot = fs::read_to_string(proc.join("sys/kernel/random/boot_id")).ok()? + &shift;
         let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).try_into().ok()?;
         Some(Uptime { boot, time })
     }
@@ -110,6 +117,22 @@ mod tests {
         let hours = starts.map(|(boot, up)| hours_at(&mut Ages::new(folder.path().join("ages")), boot, up));
         assert_eq!(hours, [0, 5, 5, 6, 6]);
         assert_eq!(Uptime::now().is_some(), cfg!(target_os = "linux"));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_clock_that_is_shifted_is_not_compared_with_the_machine_s() {
+        let proc = tempfile::tempdir().unwrap();
+        let write = |name: &str, text: String| {
+            let path = proc.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
+        };
+        write("sys/kernel/random/boot_id", "first".into());
+        let [before, shifted, later] = [(0, 1), (900, 902), (900, 903)].map(|(shift, hours)| {
+            write("self/timens_offsets", format!("monotonic {} 0", shift * HOUR.as_secs()));
+            Uptime { time: hours * HOUR, ..Uptime::by(proc.path()).unwrap() }
+        });
+        assert_eq!([shifted.since(&before), later.since(&shifted)], [Duration::ZERO, HOUR]);
     }
 
     #[tokio::test(start_paused = true)]
