@@ -11,6 +11,6 @@ and outweighed a prober that could not reach it. The test calls the watch direct
 
 **Test.** `nor_does_one_from_its_own_home_unless_all_calls_seem_to_come_from_there` in `crates/net/src/reach/address_watch.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. A neighbour whose address is a public one, as with IPv6 or on a campus, still counts as a caller from outside.
 
 **Cost.** A peer that only its own home calls may probe every 30 s while its connections break.

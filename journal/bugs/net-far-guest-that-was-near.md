@@ -13,6 +13,7 @@ The called end sends its half after two round trips, as it does for a caller bes
 
 **Test.** `so_does_one_that_once_had_a_near_relay` and `far_relays_that_pass_nothing_on_are_left_one_after_the_other` in `crates/net/src/node/tests/circuits.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, at eight more distances from 0.9 to 2.1 s: the peer kept its place each time. At 2.3 s it had got no place after about a minute, which was not traced.
+By reading, a relay can choose the weaker check by answering a second late.
 
 **Cost.** A relay that is over a second away, and passes on handshakes but nothing after them, is not found out.

@@ -11,6 +11,6 @@ The honest dial was dropped with all its messages. As there, the test calls the 
 
 **Test.** `and_those_who_have_a_little_wait_for_each_of_many_nodes` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. A stranger who adds to an honest dial until it counts as theirs loses those frames first, and the dial is then the node's own again.
 
 **Cost.** None. As within one queue, an honest client may be the largest among many small causes.
