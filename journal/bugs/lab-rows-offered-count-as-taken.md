@@ -11,6 +11,7 @@ that an earlier source had sent and the hop had not taken, and all that a client
 
 **Test.** `a_row_is_an_earlier_source_s_only_if_it_was_taken_from_that`, in the same file. Both seeds then pass, and 3103700, whose route is [truly false](k1e-a-replay-s-last-step-runs-over.md), still fails.
 
-**Attacked.** Not yet.
+**Attacked.** The change was reviewed independently, with [K1](k1-a-departed-hop-changes-tokens.md)'s fix switched off. On seeds `3910000..3911200` the check found false routes on the same 201 with it as without it.
+It only takes sources away from a row, so a route can newly pass only between two hops on one peer. There it now trusts the peer's own count of its rows.
 
 **Cost.** A look-up for each status in a simulation.
