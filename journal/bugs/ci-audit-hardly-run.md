@@ -12,6 +12,6 @@ Worlds that break a promise now and then stay out, and are still to be [run by h
 **Test.** `test_stored_answers_commands_hang_ups_fields_folders_and_patience_keep_their_promises` in `tests/test_audit.py`.
 
 **Attacked.** Independently, with two broken binaries. A gateway that forgot its stored responses at each start broke promise 34 in `stored` 159 times, and one that ignored `--stall-timeout` broke 44 in `patience`
-nine times. Both runs exited with 1. The other four worlds were not tried so. Where namespaces cannot be made, these tests still only print `NOT TESTED`.
+nine times. Both runs exited with 1. The other four worlds were not tried so. Where the kernel refuses namespaces, these tests [still only print](ci-skipped-tests-passed.md) `NOT TESTED`.
 
 **Cost.** 110 s on two cores, nearly all of it waiting. With 16 cores or more it runs beside other files.

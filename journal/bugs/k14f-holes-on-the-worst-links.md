@@ -32,4 +32,4 @@ A freeze of 2 s, and half the downlink with no fault, brought no false `no_holde
 
 **Cost.** None.
 
-**Known issue.** Where all holders are a second or more away, `no_holder` comes only five round trips after the last holder has gone, which is later than 5 s.
+**Known issue.** Where all holders are a second or more away, `no_holder` comes only five round trips after the last holder has gone, which is later than 5 s. It can also be late for a client whose downlink is far too thin for its sessions.
