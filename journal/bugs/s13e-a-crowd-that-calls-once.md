@@ -12,7 +12,7 @@ answer, it reports them all down. Only an answer that comes after the ping count
 
 **Test.** `a_crowd_that_comes_in_person_once_and_never_answers_is_soon_found_out` and the two after it in `crates/protocol/tests/strangers/false_adverts.rs`.
 
-**Attacked.** Independently. It held against 3,000 identities, against ten addresses, and against 300 that came too slowly to count as a crowd. It does not hold if each identity is gossiped
-about just before it calls, or if they call from 100 addresses: [S13g](s13g-a-crowd-that-is-announced-and-then-calls.md).
+**Attacked.** Independently. It held against 3,000 identities, against ten addresses, and against 300 that came too slowly to count as a crowd. It did not hold if each identity was gossiped
+about just before it called, or if they called from 100 addresses. The first is fixed too: [S13g](s13g-a-crowd-that-is-announced-and-then-calls.md).
 
 **Cost.** Six pings in 10 s while many peers join from one address. If those are too busy to answer, they are reported down once, and refute that.

@@ -587,9 +587,7 @@ fn so_is_one_that_calls_again_and_again_with_pongs_that_nobody_asked_for() {
     }
 }
 
-// Known issue: journal/bugs/s13g-a-crowd-that-is-announced-and-then-calls.md
 #[test]
-#[should_panic(expected = "after 30 s it names")]
 fn so_is_one_that_is_gossiped_about_just_before_it_calls() {
     let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
     bench.source = Some(SourceIp(1));
@@ -603,6 +601,87 @@ fn so_is_one_that_is_gossiped_about_just_before_it_calls() {
     bench.wait(30.0);
     let named = peers_named_by(&mut bench).len();
     assert!(named < 100, "after 30 s it names {named} peers");
+}
+
+/// The advert of the `nth` of a crowd, in its `nth_version`.
+fn of_crowd(template: &Advert, nth: u16, nth_version: u64, state: PeerState) -> Arc<Advert> {
+    let (contact, version) = (contact(node(nth)), template.version + nth_version);
+    signed(Advert { contact, version, state, ..template.clone() })
+}
+
+// Known issue: journal/bugs/s13h-a-crowd-calls-from-many-addresses.md
+#[test]
+#[should_panic(expected = "from 100 addresses: after 20 s it names")]
+fn so_is_one_that_calls_from_many_addresses_or_slowly_or_only_with_pongs() {
+    for (addresses, pause_s, is_pong) in [(100, 0.005, false), (1000, 0.005, true), (10, 0.3, false)] {
+        let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+        for nth in 100..1100 {
+            let (advert, stamp) = (of_crowd(&template, nth, 0, PeerState::Serving), bench.now.as_nanos());
+            bench.source = Some(SourceIp((nth % addresses).into()));
+            if is_pong {
+                bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(advert.clone())]));
+                bench.say(node(nth), Message::Pong { stamp, depth: 0, advert });
+            } else {
+                bench.say(node(nth), Message::Ping { stamp, advert: Some(advert) });
+            }
+            bench.wait(pause_s);
+        }
+        bench.wait(20.0);
+        let named = peers_named_by(&mut bench).len();
+        assert!(named <= 128, "from {addresses} addresses: after 20 s it names {named} peers");
+    }
+}
+
+#[test]
+fn so_is_one_that_lies_low_after_its_calls_and_is_brought_back_by_gossip() {
+    // It says that it is leaving, or its stranger reports it down, or the peer finds it out.
+    for (state, is_reported) in
+        [(PeerState::Gone, false), (PeerState::Serving, true), (PeerState::Serving, false)]
+    {
+        let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+        bench.source = Some(SourceIp(1));
+        for nth in 100..1100 {
+            let advert = of_crowd(&template, nth, 0, state);
+            bench.say(node(nth), Message::Ping { stamp: 0, advert: Some(advert.clone()) });
+            if is_reported {
+                let report = GossipEntry { down_for_ms: Some(0), ..GossipEntry::new(advert) };
+                bench.say(STRANGER, Message::Gossip(vec![report]));
+            }
+            bench.wait(0.005);
+        }
+        bench.wait(130.0);
+        let mut named_s = 0;
+        for version in 1..=60 {
+            let back = |nth| GossipEntry::new(of_crowd(&template, nth, version, PeerState::Serving));
+            bench.say(STRANGER, Message::Gossip((100..1100).map(back).collect()));
+            bench.wait(1.0);
+            named_s += u32::from(peers_named_by(&mut bench).len() >= 100);
+        }
+        assert!(named_s <= 10, "{state:?}, {is_reported}: it names the crowd for {named_s} s of 60");
+    }
+}
+
+#[test]
+fn a_thousand_true_peers_that_call_at_once_are_not_reported_down_and_cost_few_pings() {
+    for addresses in [1, 30, 1000] {
+        let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+        let advert = |nth| of_crowd(&template, nth, 0, PeerState::Serving);
+        let mut pings = 0;
+        for nth in 100..1100 {
+            bench.source = Some(SourceIp((nth % addresses).into()));
+            bench.say(node(nth), Message::Ping { stamp: 0, advert: Some(advert(nth)) });
+        }
+        for _ in 0..160 {
+            for (to, message) in bench.wait(0.25) {
+                let Message::Ping { stamp, .. } = message else { continue };
+                let advert = advert(u16::from_le_bytes([to.0[0], to.0[1]]));
+                bench.say(to, Message::Pong { stamp, depth: 0, advert });
+                pings += 1;
+            }
+        }
+        assert_eq!(peers_named_by(&mut bench).len(), 1001, "at {addresses} addresses");
+        assert!(pings < 1000, "{pings} pings in 40 s, at {addresses} addresses");
+    }
 }
 
 #[test]

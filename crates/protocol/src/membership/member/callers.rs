@@ -3,7 +3,7 @@
 //! A peer that introduces itself is no [rumour](super::crowd_check). But one machine can call under a thousand identities in turn, each
 //! with an address that it has made up. It cannot keep so many connections, so most of them will not answer a ping.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -15,13 +15,11 @@ use crate::*;
 
 /// Probes soon find fewer than this one by one.
 const CROWD: usize = 16;
-/// As many as the table holds.
-const MOST_CALLERS: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Callers {
-    /// The peers that have lately become live by their own word, the oldest first.
-    recent: VecDeque<(Time, SourceIp, NodeId)>,
+    /// The peers that have lately come or come back in person, and since when they are live. Each tick drops those that the table has dropped.
+    recent: BTreeMap<NodeId, (Time, SourceIp)>,
     /// The addresses that are being checked.
     checks: BTreeMap<SourceIp, Check>,
 }
@@ -35,23 +33,25 @@ struct Check {
 
 impl Callers {
     pub fn add(&mut self, now: Time, source: SourceIp, id: NodeId) {
-        if self.recent.len() == MOST_CALLERS {
-            self.recent.pop_front();
-        }
-        self.recent.push_back((now, source, id));
+        self.recent.insert(id, (now, source));
     }
 
     /// `late` is how much later than planned this tick runs.
     pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local) {
-        self.recent.retain(|&(came, source, _)| {
-            now - came < RECENT_RUMOUR || self.checks.get(&source).is_some_and(Check::is_open)
-        });
         let mut by_source = BTreeMap::<SourceIp, Vec<NodeId>>::new();
-        for &(_, source, id) in &self.recent {
-            if local.table.get(id).is_some_and(|entry| entry.is_live()) {
-                by_source.entry(source).or_default().push(id);
+        self.recent.retain(|&id, (since, source)| {
+            let Some(entry) = local.table.get(id) else { return false };
+            if !entry.is_live() {
+                // Otherwise a crowd could lie low until it is forgotten. One that was dismissed is left to the check of rumours.
+                *since = now;
+                return !local.table.is_rumour(id);
             }
-        }
+            let is_kept = now - *since < RECENT_RUMOUR || self.checks.get(source).is_some_and(Check::is_open);
+            if is_kept {
+                by_source.entry(*source).or_default().push(id);
+            }
+            is_kept
+        });
         self.checks.retain(|source, check| {
             check.due += late;
             if now >= check.due && check.is_open() {
@@ -80,7 +80,7 @@ impl Check {
             tracing::debug!("a crowd of callers from one address does not answer");
             for &id in crowd {
                 if !has_answered(id, local) {
-                    local.table.mark_down(now, id);
+                    local.table.dismiss_caller(now, id);
                 }
             }
         }

@@ -191,9 +191,10 @@ impl Member {
     /// [`Member::handle_message`], for a message that has come over the network from `source`.
     pub fn handle_call(&mut self, now: Time, from: NodeId, source: SourceIp, message: Message) {
         let is_live = |member: &Member| member.local.table.get(from).is_some_and(|entry| entry.is_live());
-        let was_live = is_live(self);
+        let (was_live, was_rumour) = (is_live(self), self.local.table.is_rumour(from));
         self.handle_message(now, from, message);
-        if !was_live && is_live(self) {
+        // Whatever takes a peer out of the check of rumours must put it into that of callers.
+        if !was_live && is_live(self) || was_rumour && !self.local.table.is_rumour(from) {
             self.callers.add(now, source, from);
         }
     }

@@ -98,6 +98,12 @@ impl Membership {
         crowd.for_each(|entry| entry.down_since = Some(now));
     }
 
+    /// For a peer: holds one of a silent crowd of callers to be down, and a rumour again if gossip should bring it back.
+    pub(in crate::membership) fn dismiss_caller(&mut self, now: Time, id: NodeId) {
+        self.mark_down(now, id);
+        self.entries.entry(id).and_modify(|entry| entry.rumoured = Some(now));
+    }
+
     /// For a client: notes that a peer has not answered.
     pub(in crate::membership) fn on_silent(&mut self, now: Time, id: NodeId) {
         if !self.get(id).is_some_and(|entry| entry.is_recent_rumour(now)) {
