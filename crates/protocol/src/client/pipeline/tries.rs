@@ -2,10 +2,15 @@
 //!
 //! Identities are free, so one machine can offer a session a thousand holders, each of which costs it a time-out or a refusal.
 //! What the first few did is therefore held against the rest, and holders elsewhere get their turn.
+//!
+//! An advert can name any machine. So a holder that has answered the client is blamed only for peers that have answered from where it
+//! did. And once a crowd has shown itself, the holders that have never answered come after those, wherever they say they are.
 
 use std::time::Duration;
 
-use crate::{Advert, NodeId, Span, Time};
+use crate::client::shared::Shared;
+use crate::membership::Membership;
+use crate::{Advert, NodeId, SourceIp, Span, Time};
 
 /// So many tries at one machine are not held against it. It may run a peer for each of its GPUs, or be a relay.
 const FREE_TRIES: usize = 2;
@@ -15,6 +20,8 @@ const MOST_DOUBLINGS: u32 = 4;
 const MEMORY: Duration = Duration::from_secs(120);
 /// Beyond this many, the oldest is forgotten.
 const MOST_TRIES: usize = 256;
+/// Fewer holders than this that have never answered are no crowd. A repair pings so many at once.
+const UNHEARD_CROWD: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Tries {
@@ -45,19 +52,69 @@ impl Tries {
         self.tries.retain(|it| it.peer != peer);
     }
 
-    /// Whether any machine has had more than its free tries. It is seldom so, and then no holder needs a closer look.
-    pub fn show_a_crowd(&self) -> bool {
-        let at = |machine| self.tries.iter().filter(|it| it.machine == machine).count();
-        self.tries.iter().any(|it| at(it.machine) > FREE_TRIES)
+    /// What the tries say about the holders of `blocks`. None if they show no crowd, as is usual, and then no holder needs a closer look.
+    pub fn blame<'a>(&'a self, now: Time, shared: &'a Shared, blocks: Span) -> Option<Blame<'a>> {
+        let membership = shared.discovery.membership();
+        let recent = self.tries.iter().filter(|it| now - it.at < MEMORY);
+        let tries: Vec<_> = recent.map(|it| (it, membership.heard_at(it.peer))).collect();
+        let is_of_many = |&(one, source): &Heard| {
+            let is_alike = |it: &&Heard| it.0.machine == one.machine || is_same_address(it.1, source);
+            tries.iter().filter(is_alike).count() > FREE_TRIES
+        };
+        // A swarm on one machine has nowhere else to turn to.
+        let mut machines = membership.holders(blocks).map(|it| it.contact.address.machine());
+        let by_machine =
+            tries.iter().any(is_of_many) && machines.next().is_some_and(|one| machines.any(|it| it != one));
+        let is_silent = |&(one, source): &Heard| source.is_none() && shared.detector.is_suspect(one.peer);
+        let of_crowd = tries.iter().filter(|it| is_silent(it) || by_machine && is_of_many(it));
+        let mut of_crowd: Vec<_> = of_crowd.map(|it| it.0).collect();
+        let unheard = membership.holders(blocks).filter(|it| membership.heard_at(it.contact.id).is_none());
+        if of_crowd.len() <= FREE_TRIES || unheard.count() < UNHEARD_CROWD {
+            of_crowd.clear();
+        }
+        let tries = if by_machine { tries } else { Vec::new() };
+        (by_machine || !of_crowd.is_empty()).then_some(Blame { now, membership, tries, of_crowd })
+    }
+}
+
+/// A try, and the address at which the client has heard its peer, if it has.
+type Heard<'a> = (&'a Try, Option<SourceIp>);
+
+pub(super) struct Blame<'a> {
+    now: Time,
+    membership: &'a Membership,
+    /// The tries that count against machines.
+    tries: Vec<Heard<'a>>,
+    /// Those that count against all holders that the client has never heard.
+    of_crowd: Vec<&'a Try>,
+}
+
+impl Blame<'_> {
+    /// Until when a holder is to be passed over. If all are, the earliest is taken. That is one against which there is nothing but
+    /// that it has never been heard, if there is such a one.
+    pub fn rest(&self, advert: &Advert) -> Option<Time> {
+        let (machine, source) =
+            (advert.contact.address.machine(), self.membership.heard_at(advert.contact.id));
+        let counts = |&&(it, from): &&Heard| {
+            is_same_address(from, source) || it.machine == machine && (source.is_none() || from == source)
+        };
+        self.rest_after(self.tries.iter().filter(counts).map(|it| it.0), advert.span).or_else(|| {
+            let of_crowd = self.of_crowd.iter().copied().filter(|_| source.is_none());
+            self.rest_after(of_crowd, advert.span).map(|_| self.now)
+        })
     }
 
-    /// Until when a holder is to be passed over for those at other machines, going by the tries for its blocks at its own.
-    pub fn rest(&self, now: Time, advert: &Advert) -> Option<Time> {
-        let machine = advert.contact.address.machine();
-        let counts =
-            |it: &&Try| it.machine == machine && it.span.overlaps(advert.span) && now - it.at < MEMORY;
-        let doublings = self.tries.iter().filter(counts).count().checked_sub(FREE_TRIES + 1)? as u32;
-        let last = self.tries.iter().rfind(counts)?;
-        Some(last.at + FIRST_REST * 2_u32.pow(doublings.min(MOST_DOUBLINGS))).filter(|&end| now < end)
+    /// The end of the rest that some `tries` earn a holder of `span`, if that is still to come.
+    fn rest_after<'a>(&self, tries: impl Iterator<Item = &'a Try>, span: Span) -> Option<Time> {
+        let (nth, last) = tries.filter(|it| it.span.overlaps(span)).enumerate().last()?;
+        let doublings = nth.checked_sub(FREE_TRIES)? as u32;
+        // One part of a crowd would otherwise keep the session busy until the other has rested.
+        let since = self.of_crowd.last().map_or(last.at, |it| it.at.max(last.at));
+        Some(since + FIRST_REST * 2_u32.pow(doublings.min(MOST_DOUBLINGS))).filter(|&end| self.now < end)
     }
+}
+
+/// Whether two peers have answered from one address. All circuits share the default one, so there the adverts must tell.
+fn is_same_address(one: Option<SourceIp>, other: Option<SourceIp>) -> bool {
+    one == other && one.is_some_and(|it| it != SourceIp::default())
 }

@@ -68,6 +68,7 @@ impl Membership {
             is_from_dht: origin == Origin::Dht,
             rumoured: is_rumour.then_some(now),
             heard: None,
+            source: None,
             answered_ping: None,
             round_trip: None,
             advert,
@@ -189,7 +190,7 @@ impl Membership {
             let is_major = known.awaits_refutation
                 || known.is_down() != new.is_down()
                 || !known.advert.has_same_role(&new.advert);
-            let Entry { heard, answered_ping, round_trip, .. } = *known;
+            let Entry { heard, source, answered_ping, round_trip, .. } = *known;
             let changed = if is_major { now } else { known.changed };
             // A rumour that comes back is as new as it was the first time.
             let rumoured = if known.is_down() {
@@ -202,6 +203,7 @@ impl Membership {
                 rumoured,
                 previous_version: known.advert.version,
                 heard,
+                source,
                 answered_ping,
                 round_trip,
                 ..new

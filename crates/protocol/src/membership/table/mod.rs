@@ -75,6 +75,8 @@ pub(crate) struct Entry {
     rumoured: Option<Time>,
     /// When the peer itself last sent something.
     heard: Option<Time>,
+    /// Where its latest message of any kind came from. Only a client notes that.
+    source: Option<SourceIp>,
     /// When the latest ping that the peer has answered was sent.
     answered_ping: Option<Time>,
     round_trip: Option<Duration>,
@@ -215,6 +217,11 @@ impl Membership {
         self.get(id).is_some_and(|entry| entry.answered_ping >= Some(sent))
     }
 
+    /// Where a peer is, if this client has ever heard from it. Unlike the address in its advert, this cannot be made up.
+    pub fn heard_at(&self, id: NodeId) -> Option<SourceIp> {
+        self.get(id)?.source
+    }
+
     /// This node's own network coordinates, once it has measured some round trips.
     pub fn coordinates(&self) -> Option<Coordinates> {
         self.locator.coordinates
@@ -346,6 +353,10 @@ impl Membership {
             entry.awaits_refutation |= entry.is_down();
             (entry.down_since, entry.is_from_dht, entry.heard) = (None, false, Some(now));
         }
+    }
+
+    pub(super) fn note_source(&mut self, id: NodeId, source: SourceIp) {
+        self.entries.entry(id).and_modify(|entry| entry.source = Some(source));
     }
 
     /// Notes that a peer has failed to answer this node. True if it was not yet reported down.
