@@ -2,13 +2,12 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 34
+## Open: 32
 
-- [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
+- [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [A gateway that stops within 10 s of a leap of the date loses the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
@@ -27,21 +26,21 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
-- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
-- [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
+- [P9h3. Among very distant peers, a sound link is now and then called cut](p9h3-a-slow-far-link-is-called-cut.md)
+- [P9h4. A cut between distant peers still pauses long sessions for over 10 s](p9h4-a-cut-under-long-sessions.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
-- [S13f. A crowd on one machine can have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
-- [S13g. A crowd that is gossiped about and then calls once is passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
+- [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
-- [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
+- [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 274
+## Fixed: 292
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
+- [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
@@ -69,11 +68,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [A mistake in the tests' own network skipped them, and CI blamed the kernel](ci-a-typo-excused-a-skip.md)
 - [The gate let a listed scenario break any kind of promise, and `flapping` 730 of them](ci-any-kind-in-place-of-another.md)
 - [CI ran only two of the audit's worlds](ci-audit-hardly-run.md)
 - [CI never ran the fuzzer with the real transport, without gossip, or as the gateway asks](ci-fuzzer-in-one-mode.md)
 - [The gate would have refused any fix that cost the main job over 5% of its pace](ci-no-fix-could-cost-pace.md)
 - [The gate passed a main job that refused nine sessions in ten](ci-refusals-count-as-one.md)
+- [CI passed tests that were skipped](ci-skipped-tests-passed.md)
+- [Nothing checked that simulated tokens were not impossibly fast](ci-tokens-too-fast-unchecked.md)
+- [CI took over an hour](ci-took-over-an-hour.md)
 - [A long wait passed the gate if it was called `capacity`, even where nothing was short](ci-unfounded-waits-failed-nothing.md)
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
@@ -134,7 +137,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A gateway that stopped within 10 s of a leap of the date lost the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [A response that was stored while the date was far behind was removed after the next restart](gateway-a-leap-of-the-date-is-forgotten.md)
+- [A container's shifted clock could prove a false age, and a stored response was lost](gateway-a-shifted-clock-proves-an-age.md)
 - [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
 - [A request could be refused for sessions of its own that had just ended](gateway-busy-from-its-own-sessions.md)
@@ -154,6 +159,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
+- [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
@@ -185,6 +191,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L3. A peer that woke from a suspend could stay out of the DHT for good](l3-woken-peer-signs-old-dates.md)
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
+- [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
 - [M1. A chat with a GGUF file lost its first token if the template left that to the tokenizer](m1-chat-without-first-token.md)
 - [M2. Gemma 3 from a folder wrote `▁▁▁▁` for every run of spaces](m2-gemma-spaces.md)
 - [M3. A folder's own `lm_head.weight` was dropped in silence if its config said `tie_word_embeddings`](m3-head-dropped.md)
@@ -240,6 +247,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
+- [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A false relay that never answered could keep a peer from dialing a node for good](net-a-stalling-relay-holds-a-dial.md)
@@ -247,8 +255,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
+- [A peer that had once had a near relay kept changing far ones](net-far-guest-that-was-near.md)
 - [A call from its own client hid from a peer that it could no longer be dialed](net-its-own-client-hides-a-move.md)
 - [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
+- [A stranger who had a little wait for each of many nodes could have an honest dial dropped](net-many-small-dials-drop-an-honest-one.md)
 - [Strangers at many addresses could still have everybody's messages to a node dropped](net-many-strangers-fill-a-queue.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
@@ -275,9 +285,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
 - [P9g. A verified session that starts anew was told `capacity` beside ample room](p9g-starting-anew-called-capacity.md)
+- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
 - [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
 - [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
 - [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
+- [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
+- [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
@@ -303,6 +316,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13. A crowd of invented peers delayed new sessions](s13b-invented-peers-delay-sessions.md)
 - [S13d. One machine that posed as hundreds of holders kept sessions from the honest ones](s13d-a-crowd-on-one-machine.md)
 - [S13e. A crowd that came in person once was passed on for minutes](s13e-a-crowd-that-calls-once.md)
+- [S13f. A crowd on one machine could have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
+- [S13g. A crowd that was gossiped about and then called once was passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
@@ -312,6 +327,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
 - [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
 - [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
+- [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
