@@ -19,6 +19,7 @@ at 28 s, with the prefill begun (1 to 7 of 280 requests, and 7 to 17 of 640, for
 the whole refusal on today's build. With the fix, seeds 36 to 60 of the test's world refused, stalled and repaired none of 4,147 sessions. On 2,420 fresh seeds of the fuzzer
 it changes no decision, so their needless refusals cannot rise.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with prompts of about 20 tokens on one chain of three peers, in four worlds of 30 fresh seeds. Where an idle token takes 10 or 13 s, refusals and broken promises were the same before and after.
+At 6 s, 506 of 720 requests were refused, where 504 had been. So no harm was found, but those worlds do not show the bug either.
 
 **Cost.** In such a swarm a few prompts that were refused at 14 s are now begun, and refused at 28 s.

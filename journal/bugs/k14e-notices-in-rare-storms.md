@@ -24,6 +24,7 @@ What is left:
 - A client whose timers are about 100 ms late gives each answer over a second more, and its budget allows eight dials and then one in 2 s. It may find a hole
   among a dozen holders, or one that moves, up to a second late (2112168, 1000987).
 - Of 59 holders behind a cut, one outlives it, and gossip does not name it (2118552). The client asks four a second, so it goes on saying `no_holder` for up to 15 s.
+- In 1017857 `no_holder` is still said 5 s after a long hole has ended. It was not traced.
 
 **Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
 twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
@@ -31,7 +32,8 @@ twice the dials while a hole is told, mended 2118552. None of the three was kept
 **Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
 `notices_are_true_and_in_time_where_holders_come_and_go` in `crates/lab/tests/simulation/notices.rs`, and a unit test each in `coverage/mod.rs` and `coverage/presence.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, only by the fresh seeds `3200000..3200900` with `--late`, which is where the cost below would show. None failed.
+The two seeds that the expected failure gained were reviewed: none was taken out, its symptoms are the same, and each of the two fails by itself. So do 1000987 and 1017857, while 5741 and 8835 pass.
 
 **Cost.** A client that is very late may say `no_holder` of blocks whose holders it has not heard for 4.5 s, although one is about to answer its dial.
 
