@@ -12,6 +12,7 @@ moment's suspicion of their holder. That suspicion probably came from the peer t
 
 **Test.** `a_lack_moves_to_other_blocks_only_once_they_have_lacked_a_holder_for_a_while`, in the same file.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading, and on 1,000 fresh seeds of the fuzzer with `--liars`, of which none failed before or after. By reading, blocks that overlap the told ones are still named at once,
+and a lack that ends just as another begins is told for a second more. The audit was not run again.
 
 **Cost.** Where a lack truly moves, the new blocks are named a second later.
