@@ -26,6 +26,16 @@ What is left:
 - Of 59 holders behind a cut, one outlives it, and gossip does not name it (2118552). The client asks four a second, so it goes on saying `no_holder` for up to 15 s.
 - In 1017857 `no_holder` is still said 5 s after a long hole has ended. It was not traced.
 
+Seven seeds of `3000000..3020000` were traced later. One cause is [P9p](p9p-a-bridge-sends-all-rows-again.md) (3005722). For the others no fix was written:
+
+| seeds | what the trace shows |
+| --- | --- |
+| 3003206 | One of 38 holders is spared. The client has asked about two thirds of them when the notice is due, and not that one. |
+| 3019128, 3019910 | A late client has long lacked a proof, and dates a new silence from then. Old suspects make up its misses, so it speaks as it first asks the live holders. |
+| 3010832 | The route's holder of two blocks answers no question for 5.5 s during two long prefills. |
+| 3018482 | 21 peers restart at once. The client keeps finding one more that may hold the block, and speaks 0.25 s late. |
+| 3015012 | Answers wait on a downlink of 1 Mbit/s. A hedge is opened beside the sound chain, and the wait is called `repairing`. |
+
 **Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
 twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
 
