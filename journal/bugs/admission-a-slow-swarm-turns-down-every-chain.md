@@ -16,7 +16,7 @@ Wider rules were tried: the half only on the part that others cause, or only on 
 at 28 s, with the prefill begun (1 to 7 of 280 requests, and 7 to 17 of 640, for the second).
 
 **Test.** `nor_are_they_by_a_newcomer_that_has_lost_some_seconds_and_would_still_be_in_time` and the test after it in `crates/protocol/src/client/pipeline/late_start.rs`. No seed is known that shows
-the whole refusal on today's build. With the fix, seeds 36 to 60 of the test's world refused, stalled and repaired none of 4,147 sessions. On 2,420 fresh seeds of the fuzzer
+the whole refusal on the build before this fix. With the fix, seeds 36 to 60 of the test's world refused, stalled and repaired none of 4,147 sessions. On 2,420 fresh seeds of the fuzzer
 it changes no decision, so their needless refusals cannot rise.
 
 **Attacked.** Independently, with prompts of about 20 tokens on one chain of three peers, in four worlds of 30 fresh seeds. Where an idle token takes 10 or 13 s, refusals and broken promises were the same before and after.

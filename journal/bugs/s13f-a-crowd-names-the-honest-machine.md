@@ -17,5 +17,6 @@ One that it has never heard is still lost among the invented ones. That is the p
 
 **Attacked.** Independently, in 48 runs with other mixes of addresses and latencies of 10 and 100 ms. Every session ended. First tokens took 4 to 14 s and repairs 1.2 to 9.3 s, but for one of 13.3 s: at 100 ms,
 with nine of ten addresses made up, and the rest granting and computing nothing. Each try costs a time-out, which grows with distance.
+The change to the harness in `crowds.rs` was reviewed. The older tests use none of its new addresses or nodes, and keep their limits.
 
 **Cost.** In a large swarm, a session that has turned to three dead peers which its client had never heard prefers, for 5 s or more, any that it has heard and that has room. An entry of the membership table is 16 bytes larger.
