@@ -21,11 +21,11 @@ That holds only for round trips under a second: with longer ones a healthy world
 | 600 ms | 13.5 to 7.0 s | 12 to 0 | 60 to 0 |
 | 800 ms | 15.7 to 8.4 s | 12 to 0 | 94 to 0 |
 
-Each row is of the same 12 fresh seeds, with 8 sessions. A bridge still [sends its hop all rows again](p9p-a-bridge-sends-all-rows-again.md).
+Each row is of the same 12 fresh seeds, with 8 sessions. The figures are from before [P9p](p9p-a-bridge-sends-all-rows-again.md)'s fix.
 
 **Test.** `a_cut_between_very_distant_peers_is_bridged_within_ten_seconds` and the test after it, in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Independently, together with [a further change](p9p-a-bridge-sends-all-rows-again.md) that is not in the tree, on 10 fresh seeds each. The cut was both ways, one way, flapping, or before the last hop, at 500 ms, and at 300 ms with
+**Attacked.** Independently, together with [P9p](p9p-a-bridge-sends-all-rows-again.md)'s fix, on 10 fresh seeds each. The cut was both ways, one way, flapping, or before the last hop, at 500 ms, and at 300 ms with
 `real_transport` and much jitter. Runs with a wait of over 10 s fell from 45 of 80 to none. [Long sessions](p9h4-a-cut-under-long-sessions.md) still wait longer, and the fix brought [a rare false notice](p9h3-a-slow-far-link-is-called-cut.md).
 
 **Cost.** Between distant peers the client may carry rows for a link that was only held up for some seconds.

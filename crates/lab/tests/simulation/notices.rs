@@ -199,6 +199,16 @@ fn nor_is_it_called_a_shortage_if_they_are_further_apart_still() {
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[600]]"));
 }
 
+#[test]
+fn a_bridge_is_up_within_ten_seconds_although_the_client_s_uplink_is_thin() {
+    let world = include_str!("worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 2")
+        .replace("position_bytes = 16384", "position_bytes = 4096")
+        .replace("median = 32, sigma = 0, max = 32", "median = 500, sigma = 0, max = 500")
+        .replace("share = 1, regions = [1], up_mbit = 1000", "share = 1, regions = [1], up_mbit = 2");
+    cut_between_peers_is_no_shortage(&world);
+}
+
 /// Passes on each stall that a user is told of.
 struct Stalls(Sender<Stall>);
 

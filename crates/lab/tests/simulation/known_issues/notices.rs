@@ -71,15 +71,3 @@ fn a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too() {
         .replace("up_mbit = 1000", "up_mbit = 40");
     crate::notices::cut_between_peers_is_no_shortage(&world);
 }
-
-// Known issue: journal/bugs/p9p-a-bridge-sends-all-rows-again.md
-#[test]
-#[should_panic(expected = "capacity was said of a cut between peers")]
-fn a_cut_between_peers_is_bridged_in_time_although_the_client_s_uplink_is_thin() {
-    let world = include_str!("../worlds/roomy.toml")
-        .replace("sessions = 30", "sessions = 2")
-        .replace("position_bytes = 16384", "position_bytes = 4096")
-        .replace("median = 32, sigma = 0, max = 32", "median = 500, sigma = 0, max = 500")
-        .replace("share = 1, regions = [1], up_mbit = 1000", "share = 1, regions = [1], up_mbit = 2");
-    crate::notices::cut_between_peers_is_no_shortage(&world);
-}

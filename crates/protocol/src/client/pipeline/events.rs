@@ -327,6 +327,9 @@ impl Pipeline {
                     replica.feeder.bridge();
                 }
             }
+            if link.is_some() && !was_bridged && replica.feeder.is_bridged() {
+                replica.feeder.skip_to(status.received.min(progress.length() - 1));
+            }
             // Between distant peers a bridge is due only after the wait must have been given its reason. A link that has carried
             // a token needs no dial. Where a round trip is longer than the margin, its jitter could use that up.
             let is_dialed = link.is_some() && !self.state.is_repairing();

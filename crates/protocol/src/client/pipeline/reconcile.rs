@@ -320,7 +320,8 @@ impl Pipeline {
             return false;
         }
         // Where two routes have lain across a cut the next may too, and its bridge would have to start again.
-        let is_carrying = self.replicas.hops().flatten().any(|it| it.feeder.is_carrying());
+        let is_carrying =
+            self.replicas.hops().flatten().any(|it| it.feeder.is_carrying()) || self.is_past_leavers(length);
         // That costs less than the rest of a replay, where the target needs none and is not known to lie across the cut.
         let is_cut = |pair: &[Hop]| {
             self.cut_links.is_likely_cut(now, Link { source: pair[0].peer, reader: pair[1].peer })
@@ -340,6 +341,13 @@ impl Pipeline {
         }
         self.target_class = Class::Repair;
         joining().all(Replica::is_in_step)
+    }
+
+    /// Whether a bridge has already taken the awaited row past every hop that the target would replace.
+    fn is_past_leavers(&self, length: u32) -> bool {
+        let last_leaver = self.route().iter().rposition(|hop| !self.replicas.target.contains(hop));
+        let reader = last_leaver.and_then(|hop| self.replicas.get(self.route().get(hop + 1)?.epoch));
+        reader.is_some_and(|it| it.feeder.is_bridged() && it.progress(length).1 >= length)
     }
 
     /// Treats a newcomer's slowest hop as refused, if the target would yield the first token too late. True if it has.

@@ -53,7 +53,7 @@ impl Feeder {
         self.is_bridged = patience.is_some_and(|it| silence > it) || self.is_bridged && !silence.is_zero();
     }
 
-    /// Takes how many of its inputs the client has `saved`, each of which should take `row_ms` to come. A bridge starts from the
+    /// Takes how many of its inputs the client has `saved`, each of which should take `row_ms` to come. Its copy starts from the
     /// first row. Says how long those should have taken that have come for one since the last call.
     pub fn on_saved(&mut self, now: Time, saved: u32, row_ms: f32) -> f32 {
         let (before, at) = std::mem::replace(&mut self.saved, (saved, now));
@@ -69,6 +69,11 @@ impl Feeder {
 
     pub fn bridge(&mut self) {
         self.is_bridged = true;
+    }
+
+    /// Leaves out the rows before `position`, which the replica has had from its source.
+    pub fn skip_to(&mut self, position: u32) {
+        self.feed.iter_mut().for_each(|feed| feed.next = feed.next.max(position));
     }
 
     pub fn end_bridge(&mut self) {

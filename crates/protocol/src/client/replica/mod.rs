@@ -432,7 +432,9 @@ impl Replica {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
-        let rows = match feed.take_step_before(log, until) {
+        // A step does not wait for room on the uplink. Old rows that trickle in for a bridge look like steps, and must.
+        let is_current = self.span.start == 0 || log.end() + DECODE_ROWS >= self.seen_length;
+        let rows = match is_current.then(|| feed.take_step_before(log, until)).flatten() {
             Some(step) => Some(step),
             None if !feed.has_bulk(log) || outbox.backpressured.contains(&self.advert.contact.id) => {
                 return None;
