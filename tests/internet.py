@@ -7,6 +7,7 @@ import os
 import struct
 import subprocess
 import sys
+import time
 
 # Like a home router, it translates what goes out, and drops in silence whatever nobody inside has asked for.
 ROUTER = """
@@ -110,17 +111,18 @@ class Internet:
             machine.ip(f"address add {machine.public_ip}/24 dev up0", "link set up0 up")
         return machines
 
-    def renumber(self, machine):
+    def renumber(self, machine, route_after_s=0):
         """Gives a server another address, as a new DHCP lease would. Packets to the old one vanish."""
         old, link = machine.public_ip, "link" + machine.public_ip.rsplit(".", 1)[1]
         self.cut(machine)
         machine.public_ip = old.replace("10.1.", "10.2.")
         self.core.ip(f"route add {machine.public_ip} dev {link}")
-        machine.ip(
-            f"address del {old}/32 dev up0",
-            f"address add {machine.public_ip}/32 dev up0",
-            "route replace default via 10.0.0.1 dev up0 onlink",
-        )
+        steps = [f"address del {old}/32 dev up0", f"address add {machine.public_ip}/32 dev up0"]
+        if route_after_s:
+            machine.ip(*steps)
+            time.sleep(route_after_s)
+            steps = []
+        machine.ip(*steps, "route replace default via 10.0.0.1 dev up0 onlink")
 
     def move_behind_a_router(self, machine):
         """Carries a server to a home, as one would a laptop."""

@@ -118,6 +118,21 @@ class NotFollowed(Exception):
     pass
 
 
+def a_new_address_is_found_although_its_route_comes_later(world):
+    world.found()
+    peers = [world.serve(world.internet.server(), f"--blocks {blocks} --listen 0.0.0.0:4001") for blocks in ("0..4", "4..8")]
+    client = world.internet.server()
+    world.until_served(client, peers)
+    sessions = world.generate(client, 1)
+    flow(sessions)
+    world.internet.renumber(peers[1].machine, route_after_s=1)
+    try:
+        until(lambda: f"is now {peers[1].machine.public_ip}:4001" in peers[1].said(), LONGEST_PAUSE)
+    except AssertionError:
+        raise NotFollowed() from None
+    check(sessions, hole_s=1)
+
+
 def follows_its_router(world, peer, within=PATIENCE):
     """Renumbers the router of a peer that holds the second half of the model, in the middle of a session."""
     other, client = world.serve(world.internet.server(), "--blocks 0..4 --listen 0.0.0.0:4001"), world.internet.server()
@@ -186,6 +201,10 @@ STORIES = [
         marks=pytest.mark.xfail(strict=True, raises=NotFollowed, reason="journal/bugs/k4-public-founder-s-router.md"),
     ),
     a_sole_holder_that_gets_another_address_is_found_there,
+    pytest.param(
+        a_new_address_is_found_although_its_route_comes_later,
+        marks=pytest.mark.xfail(strict=True, raises=NotFollowed, reason="journal/bugs/net-an-address-before-its-route.md"),
+    ),
     holes_are_punched_and_then_no_host_is_needed,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,
     a_forwarded_port_is_found_and_dialed_back,
