@@ -5,8 +5,8 @@ what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to
 **37 seeds, or 0.12%**. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
 Nine of the 14 were not among the 37. Four of them are [mended](#a-second-round-of-causes), and 400756, 401592, 403894, 404252 and 407324 are not. No token was wrong, and no session failed or stuck. The goal of a million seeds
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
-At 1d520ab four of those 37 still failed, and ten of `0..10000`, where cd07f71 had 14. At 75f3700 it was three, and 21. With the later fixes of admission, notices and waits it is three, and 12:
-[failing-seeds.txt](failing-seeds.txt) lists them. Seven of the 12 are refusals in mid-prefill, three a false `no_holder`, and two have a long wait or a newcomer that went first.
+At 1d520ab four of those 37 still failed, and ten of `0..10000`, where cd07f71 had 14. At 75f3700 it was three, and 21. At c586f49, after the last fixes, it is three, and ten:
+[failing-seeds.txt](failing-seeds.txt) lists them. Nine of those 13 are refusals in mid-prefill, two long waits, one a false `no_holder`, and one a newcomer that went first.
 
 **On fresh seeds 75f3700 has fewer false notices than 8729bcd, but more failures in all,** because of [prompts that are refused in mid-prefill](bugs/admission-prefills-begun-in-vain.md).
 In none of these was a token wrong, and no session failed or stuck.
@@ -18,6 +18,14 @@ In none of these was a token wrong, and no session failed or stuck.
 | 75f3700 | `1020000..1040000 --patient` | 27 | 11 | 2 | 3 | 0 |
 | 75f3700 | `1040000..1045000 --real-transport` | 8 | 2 | 1 | 0 | 0 |
 | 75f3700 | `1045000..1050000`, without gossip | 10 | 4 | 2 | 0 | 0 |
+| 7f485e4 | `3100000..3120000` | 12 | 1 | 3 | 1 | 3 |
+| c586f49 | the same | 12 | 1 | 3 | 1 | 0 |
+| c586f49 | `3120000..3140000 --patient` | 15 | 3 | 1 | 4 | 0 |
+| c586f49 | `3140000..3145000 --real-transport` | 8 | 1 | 0 | 0 | 0 |
+| c586f49 | `3145000..3150000`, without gossip | 0 | 2 | 2 | 3 | 0 |
+
+So c586f49 fails 16 of 20,000 fresh seeds, 22 of 20,000 with `--patient`, 9 of 5,000 with the real transport and 7 of 5,000 without gossip. The goal was none.
+Of 7f485e4's three false routes, one was [the protocol's](bugs/k1e-a-replay-s-last-step-runs-over.md) and two were [the checker's](bugs/lab-rows-offered-count-as-taken.md).
 
 The next table is of seeds 50,000 to 100,000, which were used to find causes.
 
