@@ -12,6 +12,7 @@ A mistake that only the kernel finds, such as a rule for a chain that does not e
 
 **Test.** `test_a_mistake_in_the_tests_own_network_is_not_blamed_on_the_kernel` in `tests/test_skips.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by giving `excuse` eight reasons. A syntax error, a `KeyError` and an unknown device's name are not excused, and three refusals by the kernel are.
+The text of every error number counts as a refusal, so a mistake of ours that is reported as "File exists" or "No such file or directory" is still excused. That includes a misspelt program that Python starts.
 
 **Cost.** CI fails on a machine that refuses namespaces in words that are not listed.

@@ -11,6 +11,7 @@ The next gateway ran under `unshare --time --monotonic 2700000`, and removed the
 
 **Test.** `a_clock_that_is_shifted_is_not_compared_with_the_machine_s` in that file.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading, and by running the file's tests. Under `unshare --time --monotonic 2700000 --fork` the kernel does show the shift in the file that is read. No false age was found.
+Where that file cannot be read, the clock is named by its boot alone, as before. The case with two real gateways was not run again.
 
 **Cost.** The time between two gateways whose clocks are shifted differently does not count, so a response is kept that much longer.

@@ -13,6 +13,13 @@ could be sent the successor's row meanwhile.
 
 **Test.** `the_last_step_of_a_replay_ends_with_the_client_s_share` and `a_share_loses_the_rows_of_undelivered_tokens_when_their_hop_leaves_the_route` in `crates/protocol/src/client/pipeline/reconcile.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 7,000 fresh seeds (3200000..3207000; 5,000 with `--liars`, 2,000 of those also `--patient`). None had a wrong token, a false route or a session that never went on.
+Four failed otherwise: 3202633 (`--liars`) and 3206138 (both flags) as `overtaken`, 3203990 as `not_explicit`, and 3206899 (both flags) as `long_wait`. All but 3206138 fail so on an earlier build too. None was traced.
+
+By reading, a share that is cut back cannot hang a session: a hop of the new route is rewired at once, and any other is told the new end with its next spec. `skip_to` only leaves rows out, and never the awaited one.
+
+**By reading, one way seems to be left. It has been neither reproduced nor fixed.** A bridge ignores the share (`Feeder::open`), and ends only at the replica's next status. So a bridged hop that falls silent and leaves the route
+keeps its bridge. If it comes back in a target, behind another source than the route's, it is sent the route's saved rows for one round trip. They follow its spec, so they count as that source's own. If they include
+the awaited row, and the target takes over before that token is delivered, the token rests on a departed hop's row. It is wrong only if that hop lied. The fix to try is `end_bridge` for the hops that leave, in `Replicas::switch`.
 
 **Cost.** That one row now comes from the replica's source.

@@ -13,6 +13,7 @@ Its first quote leaves out the replays that were granted with it, so an estimate
 
 **Test.** `test_an_estimate_follows_the_replay_that_will_end_first` in `tests/test_estimates.py`, and `the_estimate_is_that_of_the_chain_that_will_be_done_first` in `replay_progress.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading, and by running both tests once more on a loaded machine. No fault was found. A chain with a suspected or ungranted hop does not count, another chain starts afresh,
+and a count beyond the total cannot overflow. A peer of the second chain that overstates its progress can make the estimate too low, as one of the route already could. No other world was tried.
 
 **Cost.** Two estimates may be up to 4 s apart, where they were 2. If the second chain then fails, the estimate was too low, and the next is the route's again.
