@@ -3,6 +3,48 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## c586f497, seeds 951 and 952
+
+A release build with the last fix of the protocol; later commits are not covered. These are all worlds but `crowd` and `seventy`, with two fresh seeds of `drawn` and the three that had shown most (803, 806 and 826).
+**66 runs, 23,861 sessions, 1,906,435 tokens and 954 faults. Among honest nodes no token or digest was wrong,** and no node died. **59 runs broke nothing.** 14 ran at once on 8 cores, and 25 were `SHORT OF CPU`, marked * below.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 6 sessions that were not verified have a wrong digest, 2 with wrong tokens. In `outvoted` one had moved to the liar about when its weight was changed | `deceived:951`, `outvoted:951` |
+| the cost of C8, K2 | B3, 3 | one wait of 16 s while a block's only other holder lies | `deceived:951` |
+| P6 | B3, 3 | 97 waits of up to 37 s, where one slow peer is for long the only whole chain; 3 of up to 17 s; 3 just over 10 s; 12 of up to 12 s | `drawn:806`, `heavy:951`, `slow-friends:951`, `small:951`* |
+| not traced | 5 | one session was told `capacity` for 0.1 s beside ample room | `verified:951`* |
+
+`capacity` was excused 1,113 times, 129 of them for a wait of over 10 s, all in `overload` and `comeback`.
+
+## f9954d7d, seeds 901 to 905
+
+One fix earlier: all worlds but `crowd`, with the same three old seeds of `drawn`. **70 runs, 26,934 sessions, 2,027,966 tokens and 907 faults. Among honest nodes no token or digest was wrong.** 64 runs broke nothing, and 32 were `SHORT OF CPU`.
+
+- **New: [an address that comes before its route](bugs/net-an-address-before-its-route.md)** (B3, 3, 5). In `homes:901` all 18 sessions waited up to 17 s under `no_holder`. 7f485e4 does the same.
+- K1b and the wait beside a liar showed in `deceived`, and P6 in `drawn:806` (101 waits), `heavy` (3) and `slow-friends` (4).
+- **`churn:901` is the check's fault.** It drew one name, and so one folder, for two peers. The second was refused 15 times, as promise 55 demands, and that was reported under 61. The world is unchanged.
+
+## 7f485e4, seeds 801 to 899
+
+A release build before the last fixes: every world, with 89 seeds of `drawn`. **152 runs, 50,879 sessions, 2,609,697 tokens and 3,022 faults. Among honest nodes no token or digest was wrong,** and no node died.
+131 runs broke nothing, and 23 were `SHORT OF CPU`.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b; the cost of C8, K2 | B1, 1; B3, 3 | 6 wrong digests, 5 with wrong tokens; one wait of 15.4 s | `deceived:801` |
+| P6 | B3, 3, 23 | **15 of the 89 drawn worlds had waits of over 10 s,** all with peers of 60 ms a block or more: 134 of up to 45 s on seed 806, and 99 of up to 20 s on the others. Also 3 in each of two other worlds | `drawn`, `heavy:801`, `slow-friends:801` |
+| P6 with K13 | B4 | in 11 of those waits a newcomer was served | `drawn:806`, `826`, `897` |
+| **new**, since fixed: [P9l](bugs/p9l-a-lack-names-other-blocks.md) | 5 | 3 verified sessions were told for a moment that well-held blocks lacked a holder. Neither seed showed it again, in two runs each | `drawn:803`, `826` |
+| P9k | 9 | an estimate of 17 s, 0.4 s before the token | `drawn:860` |
+| not traced | 12 | two tokens came 3 s after a peer of their route had died, where the judge allows one. Both were exact. The only holder of earlier blocks was paused by then, so both had long been under way | `drawn:888` |
+| probably the machine | 5 | `no_holder` 12 times, while most of the 104 peers started at once on 8 cores and a block's only holder gave a tenth of its tokens. That run also missed one of its 24 forgeries, `unconfirmed_tokens` | `crowd:801` |
+
+`capacity` was excused 3,486 times, 510 of them for a wait of over 10 s.
+
+The check from which the audit grew was run too, on seeds 821 to 823: 15 runs, 10,827 sessions and 524,933 tokens, all exact. It found P6 in `heavy`, and in `verified:821` one verified session that was told `capacity` for 1.6 s beside ample room,
+8 s into a wait that ended with both chains starting anew. **That has no test and no file in bugs/:** 170 simulated worlds like it did not show it, and a queue met in the repair may have made it true.
+
 ## The eight promises that no world checks
 
 Each was checked by hand at 7f485e4, from outside. None was broken.
