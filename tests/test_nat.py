@@ -201,10 +201,7 @@ STORIES = [
         marks=pytest.mark.xfail(strict=True, raises=NotFollowed, reason="journal/bugs/k4-public-founder-s-router.md"),
     ),
     a_sole_holder_that_gets_another_address_is_found_there,
-    pytest.param(
-        a_new_address_is_found_although_its_route_comes_later,
-        marks=pytest.mark.xfail(strict=True, raises=NotFollowed, reason="journal/bugs/net-an-address-before-its-route.md"),
-    ),
+    a_new_address_is_found_although_its_route_comes_later,
     holes_are_punched_and_then_no_host_is_needed,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,
     a_forwarded_port_is_found_and_dialed_back,

@@ -102,18 +102,24 @@ pub async fn verdict(options: &NodeOptions, nodes: &[JoinAddress], bound: Socket
         ..autonat::Config::default()
     };
     let mut asker = autonat::Behaviour::new(peer_id(options.identity.id()), config);
-    dialable(nodes).for_each(|(node, at)| asker.add_server(peer_id(node), Some(multiaddr(at))));
+    let introduce = |asker: &mut autonat::Behaviour| {
+        dialable(nodes).for_each(|(node, at)| asker.add_server(peer_id(node), Some(multiaddr(at))));
+    };
+    introduce(&mut asker);
     asker.probe_address(multiaddr(bound));
     // It asks from a swarm of its own, so that the question opens no way in for the answer.
     let mut asker = transport::swarm(&options.identity, options.key, options.edge.clone(), asker);
     let verdict = async {
         loop {
-            if let SwarmEvent::Behaviour(Event::StatusChanged { new, .. }) = asker.select_next_some().await {
-                match new {
+            match asker.select_next_some().await {
+                SwarmEvent::Behaviour(Event::StatusChanged { new, .. }) => match new {
                     NatStatus::Public(at) => return socket_of(&at).map(Verdict::Reached),
                     NatStatus::Private => return Some(Verdict::Unreached),
                     NatStatus::Unknown => {}
-                }
+                },
+                // libp2p forgets an address at which a dial has failed, even if this machine only lacked a route for a moment.
+                SwarmEvent::OutgoingConnectionError { .. } => introduce(asker.behaviour_mut()),
+                _ => {}
             }
         }
     };
