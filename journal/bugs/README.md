@@ -37,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 294
+## Fixed: 295
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
@@ -160,6 +160,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
+- [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)

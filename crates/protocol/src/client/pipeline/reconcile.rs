@@ -639,6 +639,15 @@ mod tests {
     }
 
     #[test]
+    fn a_hop_that_leaves_the_route_is_no_longer_passed_all_its_rows() {
+        let adverts = [holder(1, FRONT), holder(2, BACK), holder(3, FRONT), holder(4, BACK)];
+        let mut rig = Rig::new(adverts, &[1, 2]);
+        rig.replica(2).feeder.bridge();
+        rig.move_to(&[3, 4], true);
+        assert!(!rig.replica(2).feeder.has_part());
+    }
+
+    #[test]
     fn an_orphan_on_a_silent_peer_keeps_its_trusted_rows_until_that_is_back() {
         let adverts = [holder(1, FRONT), holder(2, BACK), holder(3, FRONT), holder(4, BACK)];
         let mut rig = Rig::new(adverts, &[1, 2]);
