@@ -5,7 +5,7 @@ and ids those of the files in [bugs/](bugs). The newest run is first. A finding 
 
 ## c586f497, seeds 951 and 952
 
-A release build with the last fix of the protocol; later commits are not covered. These are all worlds but `crowd` and `seventy`, with two fresh seeds of `drawn` and the three that had shown most (803, 806 and 826).
+Two small fixes came after this build, and are not covered: [K1f](bugs/k1f-a-bridge-outlives-its-route.md) and [the late route](bugs/net-an-address-before-its-route.md). These are all worlds but `crowd` and `seventy`, with two fresh seeds of `drawn` and the three that had shown most (803, 806 and 826).
 **66 runs, 23,861 sessions, 1,906,435 tokens and 954 faults. Among honest nodes no token or digest was wrong,** and no node died. **59 runs broke nothing.** 14 ran at once on 8 cores, and 25 were `SHORT OF CPU`, marked * below.
 
 | bug | broke | how | world:seed |
@@ -17,11 +17,15 @@ A release build with the last fix of the protocol; later commits are not covered
 
 `capacity` was excused 1,113 times, 129 of them for a wait of over 10 s, all in `overload` and `comeback`.
 
+In the gate at c586f497, `chats` breaks 78 promises, `overload` 7 and `flapping` 4. `herd`, `stragglers` and both region cuts are clean.
+On ten seeds at 7f485e4, `liars` was clean, `long-prompts` and `shared-cores` broke one promise on one seed, and `two-sites` ten on one. `hostile` broke one on four seeds of five.
+The 700-peer scenarios were not run on ten seeds, so they stay on the gate's list.
+
 ## f9954d7d, seeds 901 to 905
 
 One fix earlier: all worlds but `crowd`, with the same three old seeds of `drawn`. **70 runs, 26,934 sessions, 2,027,966 tokens and 907 faults. Among honest nodes no token or digest was wrong.** 64 runs broke nothing, and 32 were `SHORT OF CPU`.
 
-- **New: [an address that comes before its route](bugs/net-an-address-before-its-route.md)** (B3, 3, 5). In `homes:901` all 18 sessions waited up to 17 s under `no_holder`. 7f485e4 does the same.
+- **New, and since fixed: [an address that comes before its route](bugs/net-an-address-before-its-route.md)** (B3, 3, 5). In `homes:901` all 18 sessions waited up to 17 s under `no_holder`. 7f485e4 does the same.
 - K1b and the wait beside a liar showed in `deceived`, and P6 in `drawn:806` (101 waits), `heavy` (3) and `slow-friends` (4).
 - **`churn:901` is the check's fault.** It drew one name, and so one folder, for two peers. The second was refused 15 times, as promise 55 demands, and that was reported under 61. The world is unchanged.
 

@@ -18,8 +18,6 @@ Four failed otherwise: 3202633 (`--liars`) and 3206138 (both flags) as `overtake
 
 By reading, a share that is cut back cannot hang a session: a hop of the new route is rewired at once, and any other is told the new end with its next spec. `skip_to` only leaves rows out, and never the awaited one.
 
-**By reading, one way seems to be left. It has been neither reproduced nor fixed.** A bridge ignores the share (`Feeder::open`), and ends only at the replica's next status. So a bridged hop that falls silent and leaves the route
-keeps its bridge. If it comes back in a target, behind another source than the route's, it is sent the route's saved rows for one round trip. They follow its spec, so they count as that source's own. If they include
-the awaited row, and the target takes over before that token is delivered, the token rests on a departed hop's row. It is wrong only if that hop lied. The fix to try is `end_bridge` for the hops that leave, in `Replicas::switch`.
+Reading found one more way, [by a bridge](k1f-a-bridge-outlives-its-route.md), which is fixed too.
 
 **Cost.** That one row now comes from the replica's source.
