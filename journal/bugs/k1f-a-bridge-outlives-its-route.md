@@ -7,10 +7,11 @@
 **Cause.** A bridge passes a hop all the rows that the client has saved, and ended only at that hop's next status. A bridged hop that fell silent, left the route and came back in another chain was sent the
 route's rows for one round trip. They counted as its own source's, so the awaited one could have given a token under a route that did not name the peer which computed it.
 
-**Fix.** A hop's bridge ends when it leaves the route (`Replicas::switch`).
+**Fix.** Outside the route, a bridge passes on only the rows of delivered tokens (`Replica::feed`). A first version ended the bridge when its hop left. Two worlds of
+`a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` then failed, so it was replaced.
 
-**Test.** `a_hop_that_leaves_the_route_is_no_longer_passed_all_its_rows` in `crates/protocol/src/client/pipeline/reconcile.rs`. It shows that the bridge outlived the route, and not a wrong token.
+**Test.** `outside_the_route_a_bridge_passes_on_no_row_of_an_undelivered_token` in `crates/protocol/src/client/pipeline/reconcile.rs`. It shows the row that was sent, and not a wrong token.
 
 **Attacked.** Not yet.
 
-**Cost.** A hop that returns across the same cut needs a new bridge.
+**Cost.** Such a hop gets the awaited row only once it is in the route again.

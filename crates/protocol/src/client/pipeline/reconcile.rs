@@ -535,7 +535,8 @@ impl Pipeline {
                 Purpose::Standby | Purpose::Idle => replica.span.start > 0,
             };
             if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
-                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
+                wake =
+                    wake.into_iter().chain(replica.feed(now, shared, log, progress.length(), is_eager)).min();
             }
         }
         wake
@@ -617,7 +618,7 @@ mod tests {
         rig.replica(3).feeder.set_until(until);
         meanwhile(&mut rig);
         let replica = rig.pipeline.replicas.iter_mut().find(|it| it.peer() == id(3)).unwrap();
-        replica.feed(Time::ZERO, &mut rig.shared, &tokens(0..5), true);
+        replica.feed(Time::ZERO, &mut rig.shared, &tokens(0..5), 5, true);
         std::iter::from_fn(|| rig.shared.outbox.pop()).find_map(|output| match output {
             Output::Send { message: Message::Inputs { rows, .. }, .. } => Some(rows.end()),
             _ => None,
@@ -639,12 +640,14 @@ mod tests {
     }
 
     #[test]
-    fn a_hop_that_leaves_the_route_is_no_longer_passed_all_its_rows() {
-        let adverts = [holder(1, FRONT), holder(2, BACK), holder(3, FRONT), holder(4, BACK)];
-        let mut rig = Rig::new(adverts, &[1, 2]);
-        rig.replica(2).feeder.bridge();
-        rig.move_to(&[3, 4], true);
-        assert!(!rig.replica(2).feeder.has_part());
+    fn outside_the_route_a_bridge_passes_on_no_row_of_an_undelivered_token() {
+        let ends = [Purpose::Target, Purpose::Route].map(|purpose| {
+            end_of_replay(0, |rig| {
+                rig.replica(3).feeder.bridge();
+                rig.replica(3).purpose = purpose;
+            })
+        });
+        assert_eq!(ends, [Some(4), Some(5)]);
     }
 
     #[test]

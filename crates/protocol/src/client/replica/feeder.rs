@@ -93,9 +93,9 @@ impl Feeder {
         }
     }
 
-    /// The feed and its end, unless it has reached that.
-    pub(super) fn open(&mut self) -> Option<(&mut Feed, u32)> {
-        let until = if self.is_bridged { u32::MAX } else { self.until };
+    /// The feed and its end, unless it has reached that. A bridge passes on the rows before `bridge_end`.
+    pub(super) fn open(&mut self, bridge_end: u32) -> Option<(&mut Feed, u32)> {
+        let until = if self.is_bridged { self.until.max(bridge_end) } else { self.until };
         self.feed.as_mut().filter(|feed| feed.next < until).map(|feed| (feed, until))
     }
 }
@@ -110,7 +110,7 @@ mod tests {
         feeder.on_status(10, false, 100.0);
         let is_fed = [1, 3, 1, 0].map(|silence| {
             feeder.on_source_silence(seconds(silence), Some(seconds(2)));
-            feeder.open().is_some()
+            feeder.open(u32::MAX).is_some()
         });
         assert_eq!(is_fed, [false, true, true, false]);
     }

@@ -424,9 +424,12 @@ impl Replica {
         now: Time,
         shared: &mut Shared,
         log: &ActivationLog,
+        length: u32,
         is_eager: bool,
     ) -> Option<Time> {
-        let (feed, until) = self.feeder.open()?;
+        // A hop that leaves the route keeps its bridge for a while. The route's rows for undelivered tokens would pass for its own source's.
+        let bridge_end = if self.purpose == Purpose::Route { u32::MAX } else { length - 1 };
+        let (feed, until) = self.feeder.open(bridge_end)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
         if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
