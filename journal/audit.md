@@ -3,6 +3,22 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## Five fixes that were undone
+
+At 913d11d3 all tests passed, but the gate failed: `chats` refused 3.7% of its sessions, where 2.6% is allowed. It had passed at 7f485e4. Five fixes had changed the histories of honest large swarms, and which of them
+is to blame was not traced, nor whether they only reshuffled the seed. So all five were undone: [K1e](bugs/k1e-a-replay-s-last-step-runs-over.md), [K1f](bugs/k1f-a-bridge-outlives-its-route.md),
+[P9h2](bugs/p9h2-a-cut-between-very-distant-peers.md), [P9p](bugs/p9p-a-bridge-sends-all-rows-again.md) and [K14f](bugs/k14f-holes-on-the-worst-links.md). K1e should be the first to come back.
+**The runs of 913d11d3, c586f497 and f9954d7d, here and in [fuzzer.md](fuzzer.md), had some or all of those fixes. The audit has not run without them since 7f485e4.**
+
+At 913d11d3, on seeds 971 and 972, 37 of 39 runs broke nothing, and among honest nodes none of 1,068,526 tokens was wrong. `deceived` showed K1b and a wait of 16 s beside the liar, and `drawn:971` three waits of up to 12 s.
+
+The main job as 700 processes, on seeds 601 to 603. Timers were 37 to 94 ms late, so these scores do not count.
+
+| | broken | `pace_p99`, ms | `pause_p99`, s | near misses | CPU a token, ms |
+| --- | --- | --- | --- | --- | --- |
+| 7f485e4 | 0, 1 (a false `no_holder`), 0 | 536, 469, 360 | 3.7, 4.5, 3.2 | 10, 20, 15 | 7.6, 6.5, 6.0 |
+| c586f497 | 0, 0, 0 | 429, 416, 368 | 3.4, 3.4, 3.4 | 13, 4, 4 | 6.5, 6.1, 6.0 |
+
 ## c586f497, seeds 951 and 952
 
 Two small fixes came after this build, and are not covered: [K1f](bugs/k1f-a-bridge-outlives-its-route.md) and [the late route](bugs/net-an-address-before-its-route.md). These are all worlds but `crowd` and `seventy`, with two fresh seeds of `drawn` and the three that had shown most (803, 806 and 826).

@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 32
+## Open: 35
 
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
@@ -10,6 +10,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
+- [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
+- [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
 - [K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand](k4-public-founder-s-router.md)
@@ -26,8 +28,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
-- [P9h3. Among very distant peers, a sound link is now and then called cut](p9h3-a-slow-far-link-is-called-cut.md)
+- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
 - [P9h4. A cut between distant peers still pauses long sessions for over 10 s](p9h4-a-cut-under-long-sessions.md)
+- [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
@@ -37,7 +40,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 295
+## Fixed: 291
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
@@ -159,8 +162,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
-- [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
-- [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
@@ -287,13 +288,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
 - [P9g. A verified session that starts anew was told `capacity` beside ample room](p9g-starting-anew-called-capacity.md)
-- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
 - [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
 - [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
 - [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
 - [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
-- [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)

@@ -26,7 +26,7 @@ What is left:
 - Of 59 holders behind a cut, one outlives it, and gossip does not name it (2118552). The client asks four a second, so it goes on saying `no_holder` for up to 15 s.
 - In 1017857 `no_holder` is still said 5 s after a long hole has ended. It was not traced.
 
-Seven seeds of `3000000..3020000` were traced later. One cause is mended, as [P9p](p9p-a-bridge-sends-all-rows-again.md) (3005722). For the others no fix was written:
+Seven seeds of `3000000..3020000` were traced later. One cause is [P9p](p9p-a-bridge-sends-all-rows-again.md) (3005722). For the others no fix was written:
 
 | seeds | what the trace shows |
 | --- | --- |

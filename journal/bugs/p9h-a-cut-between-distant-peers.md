@@ -15,6 +15,6 @@ says that its uplink is full (`Pipeline::note_status`). The time until the bridg
 **Test.** `a_cut_between_distant_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/notices.rs`.
 
 **Attacked.** Independently, on 10 fresh seeds each, with round trips of 80, 150, 250 and 400 ms, and with verified sessions at 150. Nobody was told `capacity`. But at 400 ms
-[the wait was over 10 s](p9h2-a-cut-between-very-distant-peers.md).
+[the wait is over 10 s](p9h2-a-cut-between-very-distant-peers.md).
 
 **Cost.** None.

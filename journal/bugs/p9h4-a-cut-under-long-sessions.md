@@ -3,7 +3,7 @@
 **Status:** open (waits)
 
 **How it showed.** In an attack on [P9h2](p9h2-a-cut-between-very-distant-peers.md)'s fix, with round trips of 200 ms, `real_transport`, uplinks of 40 Mbit/s and prompts of about 600 tokens. The client reaches every peer.
-On each of 10 seeds a session waited for over 10 s, and some were told `capacity`. The median of the longest waits had been 17.5 s. It was 12.2 s with that fix and [P9p](p9p-a-bridge-sends-all-rows-again.md)'s.
+On each of 10 seeds a session waited for over 10 s, and some were told `capacity`. The median of the longest waits had been 17.5 s. It was 12.2 s with that fix and [P9p](p9p-a-bridge-sends-all-rows-again.md)'s. Both have since been undone.
 
 **Cause.** Not traced. It grows with the sessions' length, so rows are probably fetched or replayed from the first.
 

@@ -187,28 +187,6 @@ fn a_cut_between_distant_peers_is_not_called_a_shortage() {
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
 }
 
-#[test]
-fn a_cut_between_very_distant_peers_is_bridged_within_ten_seconds() {
-    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
-    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[400]]"));
-}
-
-#[test]
-fn nor_is_it_called_a_shortage_if_they_are_further_apart_still() {
-    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
-    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[600]]"));
-}
-
-#[test]
-fn a_bridge_is_up_within_ten_seconds_although_the_client_s_uplink_is_thin() {
-    let world = include_str!("worlds/roomy.toml")
-        .replace("sessions = 30", "sessions = 2")
-        .replace("position_bytes = 16384", "position_bytes = 4096")
-        .replace("median = 32, sigma = 0, max = 32", "median = 500, sigma = 0, max = 500")
-        .replace("share = 1, regions = [1], up_mbit = 1000", "share = 1, regions = [1], up_mbit = 2");
-    cut_between_peers_is_no_shortage(&world);
-}
-
 /// Passes on each stall that a user is told of.
 struct Stalls(Sender<Stall>);
 
@@ -280,14 +258,6 @@ fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
     for run in runs(include_str!("worlds/thin-downlink.toml")) {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
     }
-}
-
-#[test]
-fn so_is_one_behind_a_thin_downlink_on_real_connections() {
-    let world = include_str!("worlds/thin-downlink.toml")
-        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
-    runs_of_seeds(&world, 1..201)
-        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
 
 #[test]

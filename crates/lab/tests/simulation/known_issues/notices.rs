@@ -4,7 +4,7 @@ use relay_lab::check::Breach;
 use relay_lab::fuzz::Symptom;
 
 use super::runs;
-use crate::notices::storms_lack;
+use crate::notices::{cut_between_peers_is_no_shortage, storms_lack};
 
 // Known issue: journal/bugs/k14e-notices-in-rare-storms.md
 #[test]
@@ -30,6 +30,16 @@ fn a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds() {
         .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
 
+// Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn so_is_one_behind_a_thin_downlink_on_real_connections() {
+    let world = include_str!("../worlds/thin-downlink.toml")
+        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
+    super::runs_of_seeds(&world, 1..201)
+        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+}
+
 // Known issue: journal/bugs/p9a3-a-verified-prompt-is-passed.md
 #[test]
 #[should_panic(expected = "a newcomer passed a starving session")]
@@ -47,17 +57,12 @@ fn a_wait_of_six_seconds_has_a_notice_where_every_token_takes_five() {
     }
 }
 
-// Known issue: journal/bugs/p9h3-a-slow-far-link-is-called-cut.md
+// Known issue: journal/bugs/p9h2-a-cut-between-very-distant-peers.md
 #[test]
-#[should_panic(expected = "a sound chain was said to be under repair")]
-fn a_healthy_chain_of_very_distant_peers_is_not_said_to_be_under_repair() {
-    let world = include_str!("../worlds/roomy.toml")
-        .replace("sessions = 30", "sessions = 6")
-        .replace("measure_s = 40", "measure_s = 50")
-        .replace("[[20]], jitter = 0.1", "[[850]], jitter = 0.2, real_transport = true")
-        .replace("step_ms = 1,", "step_ms = 60,");
-    super::runs_of_seeds(&world, 700..1900)
-        .for_each(|run| run.must_not(Breach::FalseRepairing, "a sound chain was said to be under repair"));
+#[should_panic(expected = "a session waited for")]
+fn a_cut_between_very_distant_peers_is_bridged_within_ten_seconds() {
+    let world = include_str!("../worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[400]]"));
 }
 
 // Known issue: journal/bugs/p9h4-a-cut-under-long-sessions.md
@@ -69,5 +74,17 @@ fn a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too() {
         .replace("[[20]], jitter = 0.1", "[[200]], jitter = 0.1, real_transport = true")
         .replace("median = 32, sigma = 0, max = 32", "median = 600, sigma = 0.5, max = 1500")
         .replace("up_mbit = 1000", "up_mbit = 40");
-    crate::notices::cut_between_peers_is_no_shortage(&world);
+    cut_between_peers_is_no_shortage(&world);
+}
+
+// Known issue: journal/bugs/p9p-a-bridge-sends-all-rows-again.md
+#[test]
+#[should_panic(expected = "capacity was said of a cut between peers")]
+fn a_cut_between_peers_is_bridged_in_time_although_the_client_s_uplink_is_thin() {
+    let world = include_str!("../worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 2")
+        .replace("position_bytes = 16384", "position_bytes = 4096")
+        .replace("median = 32, sigma = 0, max = 32", "median = 500, sigma = 0, max = 500")
+        .replace("share = 1, regions = [1], up_mbit = 1000", "share = 1, regions = [1], up_mbit = 2");
+    cut_between_peers_is_no_shortage(&world);
 }

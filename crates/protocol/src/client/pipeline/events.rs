@@ -29,8 +29,8 @@ const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
 struct SourceWatch {
     /// Until the client carries the rows.
     patience: Duration,
-    /// The round trip between the two. None if the source says that its uplink is full, which would explain any silence.
-    apart: Option<Duration>,
+    /// Until the wait is put down to a cut.
+    cut_after: Option<Duration>,
     /// None where the rows come from the ring's last hop.
     link: Option<Link>,
 }
@@ -38,17 +38,11 @@ struct SourceWatch {
 impl SourceWatch {
     fn new(now: Time, shared: &Shared, source: &Replica, reader: &Replica) -> SourceWatch {
         let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
-        let apart_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
         SourceWatch {
             patience: (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts)),
-            apart: (!shared.cost_model.load(&source.advert).is_uplink_full()).then(|| from_ms(apart_ms)),
+            cut_after: cut_after(shared, source, reader),
             link: (reader.span.start > 0).then(|| Link { source: source.peer(), reader: reader.peer() }),
         }
-    }
-
-    /// For how long the hop may not hear its source before their link counts as cut, if an answer takes so many `round_trips`.
-    fn cut_after(&self, round_trips: u32) -> Option<Duration> {
-        self.apart.map(|apart| LINK_SILENCE + round_trips * apart)
     }
 }
 
@@ -311,12 +305,10 @@ impl Pipeline {
         let is_in_route = self.route().iter().any(|hop| hop.epoch == status.id.epoch);
         let replica = self.replicas.get_mut(status.id.epoch).expect("just seen");
         let (patience, link) = (watch.map(|it| it.patience), watch.and_then(|it| it.link));
-        let cut_after = |round_trips| watch.filter(|_| progress.delivered > 0)?.cut_after(round_trips);
+        let cut_after = watch.and_then(|it| it.cut_after);
         let silence = Duration::from_millis(status.source_silent_ms.into());
         if is_in_route {
-            // Time-outs allow for rows ahead and for slow start, which between distant peers would use up the time for a repair.
-            let most = cut_after(ROUND_TRIPS_OF_A_DIAL).map_or(Duration::MAX, |it| it.max(BRIDGE_PATIENCE));
-            let (patience, was_bridged) = (patience.map(|it| it.min(most)), replica.feeder.is_bridged());
+            let was_bridged = replica.feeder.is_bridged();
             replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
             if let Some(link) = link {
                 if patience.is_some_and(|it| silence > it / LEAST_PATIENCE_PART)
@@ -327,15 +319,8 @@ impl Pipeline {
                     replica.feeder.bridge();
                 }
             }
-            if link.is_some() && !was_bridged && replica.feeder.is_bridged() {
-                replica.feeder.skip_to(status.received.min(progress.length() - 1));
-            }
-            // Between distant peers a bridge is due only after the wait must have been given its reason. A link that has carried
-            // a token needs no dial. Where a round trip is longer than the margin, its jitter could use that up.
-            let is_dialed = link.is_some() && !self.state.is_repairing();
-            let is_near = watch.and_then(|it| it.apart).is_some_and(|it| it < LINK_SILENCE);
-            let round_trips = if is_dialed && is_near { 1 } else { ROUND_TRIPS_OF_A_DIAL };
-            let is_cut = cut_after(round_trips).is_some_and(|it| silence > it);
+            // Between distant peers a bridge is due only after the wait must have been given its reason.
+            let is_cut = progress.delivered > 0 && cut_after.is_some_and(|it| silence > it);
             if !was_bridged && (is_cut || replica.feeder.is_bridged()) {
                 self.state.on_link_failed(now);
             }
@@ -442,6 +427,13 @@ impl Pipeline {
             self.reconcile_at = now;
         }
     }
+}
+
+/// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
+fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Duration> {
+    let between_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
+    let is_full = shared.cost_model.load(&source.advert).is_uplink_full();
+    (!is_full).then(|| LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms))
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ impl Feeder {
         self.is_bridged = patience.is_some_and(|it| silence > it) || self.is_bridged && !silence.is_zero();
     }
 
-    /// Takes how many of its inputs the client has `saved`, each of which should take `row_ms` to come. Its copy starts from the
+    /// Takes how many of its inputs the client has `saved`, each of which should take `row_ms` to come. A bridge starts from the
     /// first row. Says how long those should have taken that have come for one since the last call.
     pub fn on_saved(&mut self, now: Time, saved: u32, row_ms: f32) -> f32 {
         let (before, at) = std::mem::replace(&mut self.saved, (saved, now));
@@ -69,11 +69,6 @@ impl Feeder {
 
     pub fn bridge(&mut self) {
         self.is_bridged = true;
-    }
-
-    /// Leaves out the rows before `position`, which the replica has had from its source.
-    pub fn skip_to(&mut self, position: u32) {
-        self.feed.iter_mut().for_each(|feed| feed.next = feed.next.max(position));
     }
 
     pub fn end_bridge(&mut self) {
@@ -93,9 +88,9 @@ impl Feeder {
         }
     }
 
-    /// The feed and its end, unless it has reached that. A bridge passes on the rows before `bridge_end`.
-    pub(super) fn open(&mut self, bridge_end: u32) -> Option<(&mut Feed, u32)> {
-        let until = if self.is_bridged { self.until.max(bridge_end) } else { self.until };
+    /// The feed and its end, unless it has reached that.
+    pub(super) fn open(&mut self) -> Option<(&mut Feed, u32)> {
+        let until = if self.is_bridged { u32::MAX } else { self.until };
         self.feed.as_mut().filter(|feed| feed.next < until).map(|feed| (feed, until))
     }
 }
@@ -110,7 +105,7 @@ mod tests {
         feeder.on_status(10, false, 100.0);
         let is_fed = [1, 3, 1, 0].map(|silence| {
             feeder.on_source_silence(seconds(silence), Some(seconds(2)));
-            feeder.open(u32::MAX).is_some()
+            feeder.open().is_some()
         });
         assert_eq!(is_fed, [false, true, true, false]);
     }

@@ -424,20 +424,15 @@ impl Replica {
         now: Time,
         shared: &mut Shared,
         log: &ActivationLog,
-        length: u32,
         is_eager: bool,
     ) -> Option<Time> {
-        // A hop that leaves the route keeps its bridge for a while. The route's rows for undelivered tokens would pass for its own source's.
-        let bridge_end = if self.purpose == Purpose::Route { u32::MAX } else { length - 1 };
-        let (feed, until) = self.feeder.open(bridge_end)?;
+        let (feed, until) = self.feeder.open()?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
         if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
-        // A step does not wait for room on the uplink. Old rows that trickle in for a bridge look like steps, and must.
-        let is_current = self.span.start == 0 || log.end() + DECODE_ROWS >= self.seen_length;
-        let rows = match is_current.then(|| feed.take_step_before(log, until)).flatten() {
+        let rows = match feed.take_step(log) {
             Some(step) => Some(step),
             None if !feed.has_bulk(log) || outbox.backpressured.contains(&self.advert.contact.id) => {
                 return None;
