@@ -51,7 +51,7 @@ pace and first token, and 1.5 for the rest, are in bold. `scripts/plot-scale.py`
 | a bootstrap node's control traffic, kB/s | 20.2 / 21.8 | 362 / 367 | 476 / 478 | 1.31 / 1.30 |
 | a bootstrap node's connections | 70 / 73 | 279 / 286 | 3,699 / 3,814 | **13.26** / **13.34** |
 
-![Most costs rise by a quarter from 700 peers to 7,000; only the bootstrap nodes' connections rise much more](../docs/scale.svg)
+![Most costs rise by a quarter from 700 peers to 7,000; only the bootstrap nodes' connections rise much more](scale.svg)
 
 The large run kept every promise for 51,562 sessions, refused none, and met every target; the bootstrap nodes have none. It took
 32 minutes and 37 GB on six shared cores, with huge pages from its 55th second on. Most ratios are near 1.25 because a cell has 875

@@ -83,7 +83,7 @@ forecast was evicted before newer ones.
 ## What got worse
 
 - **As 700 processes on 32 cores, the main job collapsed** at 869b564, in three runs of three, where 30e4102 kept every promise on 27 of those
-  cores. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the runs. The simulator did not show it, since it gives each node a core of its own.
+  cores. [main-job-runs.md](main-job-runs.md#as-processes) has the runs. The simulator did not show it, since it gives each node a core of its own.
   [cpu.md](cpu.md) has the causes that were found. The job now only just fits, with 15% more CPU than before.
 - Sessions of a client on a very thin link could stall for good, which has been fixed. See [fuzzer.md](fuzzer.md).
 - A swarm of a tenth of the main job's size has waits of over 10 s on about half of all seeds. See [small-swarms.md](small-swarms.md).

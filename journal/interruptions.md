@@ -39,7 +39,7 @@ The main job, with `real_transport`, on seeds 1 and 2. `--strategy interruptions
 `first_token_p99` rose from 3.3 to 6.4 s, and we have not found out why. `two-sites.toml`, seed 1, went from 304 / 325 to 290 / 315, and from 1 near miss to 10.
 With the first version, its seeds 1 to 3 had 17 near misses against 11.
 
-**As 700 processes on 32 cores the gain does not show**, and near misses rose from 27, 5 and 7 to 49, 26 and 24 ([the runs](../docs/BENCHMARKS.md#as-processes)). That compares two commits
+**As 700 processes on 32 cores the gain does not show**, and near misses rose from 27, 5 and 7 to 49, 26 and 24 ([the runs](main-job-runs.md#as-processes)). That compares two commits
 that differ in other ways too. If `--strategy interruptions=false` brings the slack back, it should become the default.
 
 **CPU.** As 70 processes on a machine with twice as much work as cores, the first version took 8.9, 8.8 and 10.4 ms a token, against 8.2, 8.8 and 10.7 before.

@@ -55,6 +55,6 @@ There was room: [small swarms](small-swarms.md) has the cause and the fix.
 
 ## Load
 
-`load.csv`, drawn by `scripts/plot-load.py`, has `--set load.open_sessions=N` at 25a713a. The first refusals come at 2,500
+`load.csv`, [drawn](load.svg) by `scripts/plot-load.py`, has `--set load.open_sessions=N` at 25a713a. The first refusals come at 2,500
 sessions, a little sooner than at 794a396, since a crowded swarm now keeps more back for repairs. A refused slot asks
 again every 5 s, so the share refused rises steeply.

@@ -36,6 +36,14 @@ A peer holds the 8B's 4.92 GB in 5.1 to 5.2 GB, and the 70B's 5.56 GB in 5.7 GB.
 and twice that while it loads. We start more slowly, since the file is hashed and repacked: 9 to 13 s for the 8B and 21 to 25 s for the
 mixture of experts, against 6 s.
 
+## That table flatters us
+
+Against a llama.cpp that was better built, and tried also with `--no-repack`, `-fa on` and huge pages, the same 8B later gave:
+
+| ours / `llama-server`'s | 1 stream | 8 streams | prefill |
+| --- | --- | --- | --- |
+| range | 0.9 to 1.4 | 1.3 to 2 | 1.2 to 1.7, and 0.7 to 1.0 against `--no-repack` |
+
 ## Where memory is the limit
 
 Four cores cannot use up this machine's memory bandwidth, so the table rewards whoever gets more out of each core. With more cores,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/load.svg from journal/load.csv: pace and refusals against open sessions."""
+"""Draws journal/load.svg from journal/load.csv: pace and refusals against open sessions."""
 
 import csv
 from pathlib import Path
@@ -55,7 +55,7 @@ def main():
         text(x(MOST_SESSIONS / 2), 422, "open sessions on 700 peers", "middle"),
         "</svg>\n",
     ]
-    (ROOT / "docs/load.svg").write_text("\n".join(parts))
+    (ROOT / "journal/load.svg").write_text("\n".join(parts))
 
 
 main()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/scale.svg from journal/scale.jsonl: the last lines of three runs, each with its number of `peers`."""
+"""Draws journal/scale.svg from journal/scale.jsonl: the last lines of three runs, each with its number of `peers`."""
 
 import json
 import math
@@ -75,7 +75,7 @@ def main():
         text(width / 2, height - 8, "peers in the swarm", "middle"),
         "</svg>\n",
     ]
-    (ROOT / "docs/scale.svg").write_text("\n".join(parts))
+    (ROOT / "journal/scale.svg").write_text("\n".join(parts))
 
 
 main()

@@ -1,0 +1,69 @@
+# The main job's runs under the second control plane
+
+[docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has today's figures, and [main-job.md](main-job.md) those of the first control plane. These are the runs in between.
+
+## Simulated
+
+`scripts/gate lanternfish` simulates it four times. At e334820 no run broke a promise. These seeds were looked at while tuning. Those of the last two rows were not.
+
+| | `pace_p99`, ms | `pause_p99`, s | near misses | the longest, s |
+| --- | --- | --- | --- | --- |
+| `real_transport`, seeds 1 and 2 | 328, 317 | 2.4, 3.8 | 1, 36 | 5.1, 7.0 |
+| ideal links, seed 1 | 322 | 2.8 | 6 | 5.6 |
+| `real_transport` without gossip, seed 1 | 367 | 3.4 | 1 | 5.2 |
+| `real_transport`, seeds 601 and 602, at c840bda | 314, 312 | 2.4, 2.4 | 5, 0 | 5.8, none |
+| the same at 7f485e4, after over 250 fixes | 315, 318 | 2.7, 3.8 | 2, 5 | 5.4, 6.3 |
+
+Those broke no promise either. Their `pace_p50` went from 287 and 285 ms to 288 and 287, and their `first_token_p99` from 5.3 and 5.4 s to 6.0.
+
+The simulator's TCP was corrected in 6fb3b27, so figures with `real_transport` cannot be compared across that commit. The figures below are older, and have a longer tail:
+
+```sh
+relay lab run scenarios/lanternfish.toml --out runs/main --simulate --set tail_s=450 --set seed=1
+```
+
+| simulated, seeds 11 to 15, at 1348dec | measured | target | first control plane |
+| --- | --- | --- | --- |
+| broken promises | **1** (seed 14: a wait of 10.1 s) | 0 | 0 |
+| `pace_p99` | 331, 327, 350, 328, 320 ms | 310 | 337 to 346 |
+| `pace_p50` | 296 to 304 ms | 280 | 304 |
+| `pause_p99` | 2.7 to 4.7 s | 1.5 | 2.4 to 3.2 |
+| `first_token_p99` | 4.6 to 7.1 s | 4 | 5.8 to 7.4 |
+| `bytes_per_token` | 546 to 609 KB | 650 | 870 |
+| with 3,000 sessions (seed 11, the scenario's own tail) | none refused; 418 ms | none; 396 | 30% refused; 503 |
+| with `--strategy gossip=false` (likewise) | no broken promise; 380 ms | | did not work |
+
+Seeds 11 to 13 were looked at while tuning, and 14 and 15 were not. On seed 13 the slowest sessions are those whose rings are in asia.
+
+The plain design (c5f1f7d; seed 1, short tail) had a `pace_p99` of 4,618 ms.
+
+## As processes
+
+Without `--simulate` the same runs as 700 processes, which fills 32 cores. With `--settle-s 30 --set tail_s=60`, on seed 1, three runs of each commit in turn:
+
+| as processes | broken promises | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | CPU a token, ms | timers late, p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30e4102 | 4,129; 0; 0 | 634; 323; 320 | 983; 367; 376 | 32; 3.2; 3.2 | 9.4; 5.0; 5.1 | 2,490; 3.5; 3.8 |
+| 1348dec | 4; 5; 0 | 327; 323; 330 | 357; 373; 364 | 4.4; 4.6; 4.7 | 5.7; 5.8; 5.8 | 16; 11; 13 |
+
+No token was wrong. During the first run of 30e4102 the host took much of the CPU, so that run is no fair baseline. **The new control plane's timers were over 5 ms late,
+so by the lab's rule its scores do not count.** It takes 15% more CPU a token, where the target is 3.5 ms, and 39 to 41 GB of memory against 34.
+At 869b564 it had collapsed, with about 6,000 broken promises a run.
+[cpu.md](cpu.md) has the causes that were found, and what is left.
+
+The same after the work on slack, on seeds 301 to 303:
+
+| as processes | broken promises | `pace_p99`, ms | `pause_p99`, s | CPU a token, ms | timers late, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 30e4102 | 0; 0; 0 | 376; 364; 365 | 3.8; 2.9; 3.6 | 5.3; 5.1; 5.0 | 7.9; 4.4; 4.9 |
+| 0309e3d | 1; 0; 0 | 539; 438; 406 | 4.8; 4.2; 4.5 | 6.6; 6.3; 6.1 | 38; 23; 18 |
+| 0309e3d, in turn with the next | 1; 0; 0 | 540; 432; 424 | 4.8; 3.8; 3.5 | 6.9; 6.1; 6.1 | 43; 21; 19 |
+| e96bf33, which interrupts batches | 0; 0; 0 | 501; 477; 447 | 5.4; 4.8; 4.2 | 6.4; 6.5; 6.0 | 34; 33; 22 |
+| 30e4102, in turn with the next | 0; 0; 0 | 367; 366; 348 | 4.0; 3.3; 2.5 | 5.0; 5.0; 4.8 | 6.8; 4.2; 2.8 |
+| **3eb5a85** | 0; 0; 0 | 420; 367; 348 | 4.7; 2.8; 4.2 | 6.2; 5.6; 5.4 | 43; 17; 12 |
+
+The broken promise is that 0.2 to 0.3% of sessions were refused. 3eb5a85 has a [gentler brake](storms.md#how-hard-to-brake), and takes less CPU in [the model](cold-steps.md) and
+in [the lab's own emulation](cpu.md). The second saving is none for a volunteer. **Its pace is back near 30e4102's, but no better, and it takes 12% more CPU.** Its timers are too late for the lab to count its scores.
+Its `first_token_p99` is 6.8, 4.5 and 4.9 s, against 9.5, 7.5 and 5.7. Seed 301 always ran first, when the host was busiest.
+
+After most of the fixes, on seeds 501 to 503, `pace_p99` was 417, 389 and 393 ms, and no promise was broken. Those timers were too late as well. [audit.md](audit.md) has the runs.
