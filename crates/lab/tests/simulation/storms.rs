@@ -32,7 +32,7 @@ fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
     are_outlived(0..200, &Options::default());
 }
 
-/// The first ordinary worlds keep every promise. In more and harder ones, about one seed in 400 still meets one of the README's known issues
+/// The first ordinary worlds keep every promise. In more and harder ones, about one seed in 400 still meets one of the known issues
 /// of time and notice, and which seeds do changes with every change of the protocol. So a few may fail, in those ways alone.
 fn are_outlived_in_a_mode(mode: Options) {
     are_outlived(0..40, &Options { ordinary: true, ..mode.clone() });
