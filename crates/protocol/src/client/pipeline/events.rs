@@ -4,14 +4,13 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use relay_model::{NotFinite, PAGE_POSITIONS};
+use relay_model::PAGE_POSITIONS;
 
 use super::cut_links::Link;
+use super::flow::Arrival;
 use super::hop_silence::LEAST_PATIENCE_PART;
 use super::{Dispute, Pipeline, ring};
-use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
-use crate::client::provenance;
 use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
@@ -61,14 +60,18 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
-                let most = progress.length() + progress.window;
-                if self.on_outputs(now, id.epoch, *serial, rows, most) {
-                    self.ring.on_output(*is_forwarded);
-                    self.spent = *spent;
-                    self.check_awaited(now, shared, progress);
+                let replica = self.replicas.get_mut(id.epoch).expect("just seen");
+                match self.flow.on_outputs(progress, replica, *serial, rows, *is_forwarded) {
+                    Arrival::Last => {
+                        self.spent = *spent;
+                        self.check_awaited(now, shared, progress);
+                    }
+                    Arrival::Other => {}
+                    Arrival::Gap => self.reconcile_at = now,
+                    Arrival::Disputed(dispute) => drop(self.dispute.get_or_insert(dispute)),
                 }
             }
-            Message::Status(status) if status.received.max(status.computed) <= self.outputs.limit() => {
+            Message::Status(status) if status.received.max(status.computed) <= self.outputs().limit() => {
                 self.on_status(now, shared, progress, status);
             }
             Message::Inputs { serial, rows, .. } => {
@@ -120,7 +123,7 @@ impl Pipeline {
     /// The session has delivered a token, and is now `progress.length()` long.
     pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let length = progress.length();
-        self.outputs.forget_before(length - 1);
+        self.flow.on_token(length);
         self.replicas.iter_mut().for_each(Replica::forgive);
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
@@ -140,18 +143,21 @@ impl Pipeline {
             self.reconcile_at = now;
         }
         let margin_ms = to_ms(NOTABLE_DELAY + shared.lag.slack());
-        if self.ring.is_allowed()
+        if self.flow.ring().is_allowed()
             && self.tracer.on_token(length, progress.pace_ms, self.forecast.token_ms, margin_ms)
         {
             self.replan_by(now);
         }
         if progress.delivered % ring::TOKENS_PER_CHOICE == 1
-            || self.ring.is_closed() && shared.brake.is_on(now)
+            || self.flow.ring().is_closed() && shared.brake.is_on(now)
         {
             self.choose_sampler(now, shared, progress);
         }
         // The last hop needs the tokens for its penalties, and has missed this one.
-        if !self.ring.is_forwarded() && self.ring.is_closed() && progress.request.sampling.needs_history() {
+        if !self.flow.ring().is_forwarded()
+            && self.flow.ring().is_closed()
+            && progress.request.sampling.needs_history()
+        {
             self.replicas
                 .iter_mut()
                 .filter(|it| it.span.end == self.blocks.end)
@@ -161,45 +167,9 @@ impl Pipeline {
         self.check_awaited(now, shared, progress);
     }
 
-    /// Saves a replica's outputs before `most`, which is as far as a ring may run ahead. Rows beyond are a liar's doing, but an honest
-    /// hop may be passing them on with those that the session waits for. True if they are the last block's.
-    fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows, most: u32) -> bool {
-        let Some(replica) = self.replicas.get_mut(epoch).filter(|it| provenance::may_reach_client(*it))
-        else {
-            return false;
-        };
-        let is_last = replica.span.end == self.blocks.end;
-        let Some(log) =
-            (if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(replica.span.end) })
-        else {
-            return false;
-        };
-        match log.accept(rows) {
-            Ok(()) => {
-                if log.end() > most {
-                    log.truncate(most);
-                }
-                return is_last;
-            }
-            Err(Rejected::Gap) if serial == replica.copy_serial => {
-                (replica.copy_serial, self.reconcile_at) = (serial + 1, now)
-            }
-            Err(Rejected::Gap) => {}
-            Err(Rejected::Mismatch) => {
-                let is_nan = is_last && NotFinite::check(&rows.values).is_err();
-                let dispute = if is_nan { Dispute::ReplayedNan } else { Dispute::Mismatch };
-                self.dispute.get_or_insert(dispute(replica.span.end));
-            }
-        }
-        false
-    }
-
     /// Checks that the output which the next token will be picked from follows from the session's own tokens.
     fn check_awaited(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
-        let awaited = progress.length() - 1;
-        if self.outputs.end() > awaited
-            && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
-        {
+        if self.flow.has_strayed(progress) {
             self.on_wrong_token(now, shared, progress, self.blocks.end);
         }
     }
@@ -207,10 +177,10 @@ impl Pipeline {
     /// The ring has run ahead on a token that the client did not pick. Nothing of that was delivered, so the pipeline
     /// takes it back and goes on without the ring.
     fn on_wrong_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, boundary: u16) {
-        if self.ring.forbid() {
+        if self.flow.forbid_ring() {
             self.cut_back(now, shared, progress);
         } else {
-            self.outputs.truncate(progress.first_undelivered());
+            self.flow.drop_undelivered(progress);
             self.dispute.get_or_insert(Dispute::Mismatch(boundary));
         }
     }
@@ -279,15 +249,15 @@ impl Pipeline {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
         let awaited =
-            (is_in_route && is_last && self.outputs.end() < length).then(|| match progress.request.tap {
-                Some(_) => Awaited::Bulk { received: self.outputs.end() },
+            (is_in_route && is_last && self.outputs().end() < length).then(|| match progress.request.tap {
+                Some(_) => Awaited::Bulk { received: self.outputs().end() },
                 None => Awaited::Step,
             });
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         replica.on_status(now, shared, status, length, upstream, awaited);
-        let saved = self.saved.end(replica.span.start).unwrap_or(0);
+        let saved = self.flow.end(replica.span.start).unwrap_or(0);
         replica.delays.on_carried(replica.feeder.on_saved(now, saved, carry_ms));
-        let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
+        let copied = self.flow.end(replica.span.end);
         if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
             replica.copy_serial += 1;
         }

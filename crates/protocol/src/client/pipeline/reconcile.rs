@@ -11,7 +11,7 @@ use super::replicas::Chosen;
 use super::tracer::Tracer;
 use super::wiring::{self, Instruction, Mode, Wirer};
 use super::{Hop, Pipeline, standbys};
-use crate::client::progress::{Progress, WINDOW, WaitReason};
+use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::{Phase, Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::limits::*;
@@ -21,7 +21,7 @@ use crate::*;
 impl Pipeline {
     /// Does all that is due, and says when to be called again.
     pub fn advance(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Time {
-        self.settle_old_rows(progress);
+        self.flow.settle_old_rows(progress, &self.replicas);
         let is_waiting = !self.has_output(progress.length()) && !self.route().is_empty();
         let overdue_at = progress.overdue_at.filter(|_| is_waiting);
         let mut is_polling = overdue_at.is_some_and(|at| self.poller.due(at) <= now);
@@ -39,8 +39,7 @@ impl Pipeline {
                 None => self.reconcile(now, shared, progress, is_polling),
             }
         }
-        let is_eager = self.ring.needs_client(progress.length()) || progress.window < WINDOW;
-        let more = self.feed(now, shared, progress, is_eager || is_polling);
+        let more = self.flow.feed(now, shared, progress, &mut self.replicas, self.target_class, is_polling);
         [overdue_at.map(|at| self.poller.due(at)), more]
             .into_iter()
             .flatten()
@@ -140,7 +139,7 @@ impl Pipeline {
             it.vouching.awaits_confirmation(length - 1)
                 && (it.feeder.is_bridged() || report(it).overruns_ms.1 > 0.0)
         };
-        if self.may_hold_old_rows && self.replicas.hops().flatten().any(waits_in_vain) {
+        if self.flow.may_hold_old_rows() && self.replicas.hops().flatten().any(waits_in_vain) {
             // The confirmation was lost, or cannot get through. Without the old rows none is needed.
             return self.cut_back(now, shared, progress);
         }
@@ -383,15 +382,15 @@ impl Pipeline {
     fn switch(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
-        self.drop_rows_of_leavers(progress);
-        self.replicas.switch(length, self.outputs.end().max(length - 1), is_repair);
+        self.flow.drop_rows_of_leavers(progress, &self.replicas);
+        self.replicas.switch(length, self.outputs().end().max(length - 1), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();
         self.hop_silence.on_switch();
         self.tracer = Tracer::new(length);
         self.choose_sampler(now, shared, progress);
-        self.ring.distrust_until(length + progress.window);
+        self.flow.on_rewired(progress);
         self.standbys.plan_now(now);
         let due_ms = self.forecast.token_ms + if is_first { self.forecast.catch_up_ms } else { 0.0 };
         self.poller.rest(now, from_ms(due_ms));
@@ -401,17 +400,6 @@ impl Pipeline {
             let (token_ms, idle_ms) =
                 (choices.planner().token_ms(&route), choices.planner().idle_token_ms(&route));
             self.forecast.on_route(token_ms, idle_ms);
-        }
-    }
-
-    /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
-    fn drop_rows_of_leavers(&mut self, progress: &Progress<'_>) {
-        let awaited = progress.length() - u32::from(!progress.is_sampling);
-        for leaver in self.replicas.route.iter().filter(|hop| !self.replicas.target.contains(hop)) {
-            let is_last = leaver.span.end == self.blocks.end;
-            let log = if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(leaver.span.end) };
-            log.into_iter().for_each(|log| log.truncate(awaited));
-            self.may_hold_old_rows = true;
         }
     }
 
@@ -429,10 +417,9 @@ impl Pipeline {
     /// Sends a spec to each replica that needs one. Says when an unanswered one should be sent again.
     fn send_specs(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Option<Time> {
         let defers_copies = self.state.is_repairing() || self.standbys.due().is_some();
-        let copied =
-            &self.saved.choose(shared, progress, &self.replicas, self.outputs.limit(), defers_copies);
+        let copied = &self.flow.choose_saved(shared, progress, &self.replicas, defers_copies);
         let mode = Mode {
-            is_ring: self.ring.is_closed(),
+            is_ring: self.flow.ring().is_closed(),
             is_traced: self.tracer.is_on,
             planned_pace_ms: progress
                 .may_be_refused
@@ -442,8 +429,7 @@ impl Pipeline {
         let asked = self.replicas.iter().filter(|it| !wiring::is_left_alone(now, shared, progress, it));
         let mut retry = None;
         for epoch in asked.map(|replica| replica.id.epoch).collect::<Vec<_>>() {
-            let wirer =
-                Wirer { replicas: &self.replicas, saved: &self.saved, outputs: &self.outputs, copied, mode };
+            let wirer = Wirer { replicas: &self.replicas, flow: &self.flow, copied, mode };
             if let Some(instruction) =
                 wirer.instruction(now, shared, progress, self.replicas.get(epoch).expect("just seen"))
             {
@@ -492,42 +478,6 @@ impl Pipeline {
         next
     }
 
-    /// Sends tokens to the replicas of block 0, and saved inputs to those that the client replays into.
-    fn feed(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-        is_eager: bool,
-    ) -> Option<Time> {
-        if self.replicas.route.is_empty() || !progress.may_start {
-            return None;
-        }
-        let mut wake = None;
-        for replica in
-            self.replicas.iter_mut().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part())
-        {
-            if replica.span.start == 0 && now < progress.rested {
-                wake = wake.into_iter().chain([progress.rested]).min();
-                continue;
-            }
-            let log = if replica.span.start == 0 {
-                Some(progress.tokens)
-            } else {
-                self.saved.get(replica.span.start)
-            };
-            let is_eager = match replica.purpose {
-                Purpose::Route => is_eager || replica.span.start > 0 || replica.feeder.is_bridged(),
-                Purpose::Target => self.target_class != Class::Background,
-                Purpose::Standby | Purpose::Idle => replica.span.start > 0,
-            };
-            if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
-                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
-            }
-        }
-        wake
-    }
-
     fn stage(&self, progress: &Progress<'_>) -> Stage {
         match () {
             () if self.is_newcomer(progress) => Stage::Newcomer,
@@ -546,14 +496,14 @@ impl Pipeline {
         Context {
             blocks: self.blocks,
             replicas: &self.replicas,
-            saved: &self.saved,
+            flow: &self.flow,
             refusals: &self.refusals,
             holdups: &self.holdups,
             tries: &self.tries,
             excluded: &self.excluded,
             salt: self.salt,
             knows_lines: self.lines_asked_at.is_some(),
-            is_ring: self.ring.is_closed(),
+            is_ring: self.flow.ring().is_closed(),
             is_broken: self.state.is_broken() && !self.route().is_empty(),
         }
     }

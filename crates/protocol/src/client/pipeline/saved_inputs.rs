@@ -107,33 +107,30 @@ impl SavedInputs {
             |it: &Replica| 2 * it.progress(length).1 > length || !self.0.contains_key(&hop.span.start);
         !is_quicker_recomputed && !replicas.is_covered(shared, hop.epoch, is_enough)
     }
+}
 
-    /// How much of a replica's inputs the client replays itself: all that it has saved, if that is quicker than the source.
-    pub fn replay_share(&self, shared: &Shared, replicas: &Replicas, replica: &Replica, length: u32) -> u32 {
-        let (Some(saved), true) = (self.end(replica.span.start), replica.span.start > 0) else {
-            return if replica.span.start == 0 { u32::MAX } else { 0 };
-        };
-        // The saved rows are the route's. Behind another source they may count only where a token has come of them.
-        let reads_route = replicas.source_of(replica).is_some_and(|it| it.purpose == Purpose::Route);
-        let saved = if reads_route { saved } else { saved.min(length - 1) };
-        if replica.feeder.until() > 0 || replica.is_granted() {
-            return replica.feeder.until().min(saved);
-        }
-        let source_ms = replicas.source_of(replica).map_or(f32::INFINITY, |source| {
-            let load = shared.cost_model.load(&source.advert);
-            let prediction = shared.cost_model.predict(&source.advert, length, 0.0);
-            // All the sessions that lost the same peer may turn to the same source, while a client's uplink is its own.
-            let herd = herd_size(load.sessions.max(1).into());
-            // A source that is new too must first be sent its own inputs, and compute them.
-            let row_ms = prediction.row_send + prediction.row_per_block * f32::from(source.span.len());
-            let catch_up_ms = saved.saturating_sub(source.progress(length).1) as f32 * row_ms;
-            let path_ms =
-                shared.cost_model.far_paths.row_ms(source.advert.coordinates, replica.advert.coordinates);
-            saved as f32 * (herd * prediction.row_send + path_ms) + load.uplink_queue_ms + catch_up_ms
-        });
-        let own_row_ms = shared.own_row_ms() + shared.path_row_ms(&replica.advert);
-        if saved as f32 * own_row_ms <= source_ms { saved } else { 0 }
-    }
+/// Whether the client would send a replica its `saved` rows sooner than the `source` would.
+pub(super) fn is_quicker_from_client(
+    shared: &Shared,
+    source: Option<&Replica>,
+    replica: &Replica,
+    saved: u32,
+    length: u32,
+) -> bool {
+    let source_ms = source.map_or(f32::INFINITY, |source| {
+        let load = shared.cost_model.load(&source.advert);
+        let prediction = shared.cost_model.predict(&source.advert, length, 0.0);
+        // All the sessions that lost the same peer may turn to the same source, while a client's uplink is its own.
+        let herd = herd_size(load.sessions.max(1).into());
+        // A source that is new too must first be sent its own inputs, and compute them.
+        let row_ms = prediction.row_send + prediction.row_per_block * f32::from(source.span.len());
+        let catch_up_ms = saved.saturating_sub(source.progress(length).1) as f32 * row_ms;
+        let path_ms =
+            shared.cost_model.far_paths.row_ms(source.advert.coordinates, replica.advert.coordinates);
+        saved as f32 * (herd * prediction.row_send + path_ms) + load.uplink_queue_ms + catch_up_ms
+    });
+    let own_row_ms = shared.own_row_ms() + shared.path_row_ms(&replica.advert);
+    saved as f32 * own_row_ms <= source_ms
 }
 
 #[cfg(test)]
@@ -144,7 +141,7 @@ mod tests {
 
     impl Rig {
         fn copied(&mut self) -> Vec<u16> {
-            self.pipeline.saved.choose(&self.shared, &progress(), &self.pipeline.replicas, LENGTH, false)
+            self.pipeline.flow.choose_saved(&self.shared, &progress(), &self.pipeline.replicas, false)
         }
     }
 
@@ -165,6 +162,6 @@ mod tests {
         assert_eq!(rig.copied(), [BACK.start]);
         rig.cover(&[3]);
         rig.replica(3).on_token(LENGTH);
-        assert!(rig.copied().is_empty() && rig.pipeline.saved.get(BACK.start).is_some());
+        assert!(rig.copied().is_empty() && rig.pipeline.flow.end(BACK.start).is_some());
     }
 }

@@ -25,7 +25,7 @@ impl Side {
 
     /// The outputs that it would have the user given next.
     pub fn vote(&self, progress: &Progress<'_>) -> Option<&[f32]> {
-        let (outputs, first) = (&self.pipeline.outputs, progress.first_undelivered());
+        let (outputs, first) = (self.pipeline.outputs(), progress.first_undelivered());
         (self.pipeline.dispute.is_none() && self.pipeline.has_output(progress.length()))
             .then(|| outputs.values(first, progress.length() - first))
     }

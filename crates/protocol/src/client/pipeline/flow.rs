@@ -1,0 +1,265 @@
+//! The rows that pass through the client: which it takes from a pipeline's replicas, and which it may send them.
+//!
+//! It follows whatever route the [`Replicas`] have, and has no say in that.
+
+use relay_model::NotFinite;
+
+use super::Dispute;
+use super::replicas::Replicas;
+use super::ring::{self, Ring};
+use super::saved_inputs::{self, SavedInputs};
+use crate::activation_log::{ActivationLog, Rejected};
+use crate::client::progress::{Progress, WINDOW};
+use crate::client::provenance;
+use crate::client::replica::{Purpose, Replica};
+use crate::client::shared::Shared;
+use crate::{Class, Footprint, Request, Rows, Time};
+
+pub(super) struct Flow {
+    last_boundary: u16,
+    /// The rows there, which tokens are picked from.
+    outputs: ActivationLog,
+    saved: SavedInputs,
+    ring: Ring,
+    /// The route has changed, and its hops may hold rows for undelivered tokens from one that has left.
+    may_hold_old_rows: bool,
+}
+
+/// What has become of some outputs.
+pub(super) enum Arrival {
+    /// They are the last block's, and have been taken.
+    Last,
+    /// They have been saved for replays, or were not wanted.
+    Other,
+    /// Earlier ones were lost, and their replica needs a spec to send them again.
+    Gap,
+    Disputed(Dispute),
+}
+
+impl Flow {
+    pub fn new(request: &Request, last_boundary: u16, outputs: ActivationLog) -> Flow {
+        let ring = Ring::new(!request.caller_chooses && request.tap.is_none());
+        Flow { last_boundary, outputs, saved: SavedInputs::default(), ring, may_hold_old_rows: false }
+    }
+
+    pub fn outputs(&self) -> &ActivationLog {
+        &self.outputs
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.ring
+    }
+
+    /// The end of the client's log of a boundary, if it has one.
+    pub fn end(&self, boundary: u16) -> Option<u32> {
+        if boundary == self.last_boundary { Some(self.outputs.end()) } else { self.saved.end(boundary) }
+    }
+
+    pub fn may_hold_old_rows(&self) -> bool {
+        self.may_hold_old_rows
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.outputs.footprint() + self.saved.footprint()
+    }
+
+    // What comes in.
+
+    /// Saves a replica's outputs, as far as a ring may run ahead. Rows beyond are a liar's doing, but an honest hop may be passing
+    /// them on with those that the session waits for.
+    pub fn on_outputs(
+        &mut self,
+        progress: &Progress<'_>,
+        from: &mut Replica,
+        serial: u32,
+        rows: &Rows,
+        is_forwarded: bool,
+    ) -> Arrival {
+        let is_last = from.span.end == self.last_boundary;
+        let Some(log) = self.log_mut(from.span.end).filter(|_| provenance::may_reach_client(from)) else {
+            return Arrival::Other;
+        };
+        match log.accept(rows) {
+            Ok(()) => {
+                let most = progress.length() + progress.window;
+                if log.end() > most {
+                    log.truncate(most);
+                }
+                if !is_last {
+                    return Arrival::Other;
+                }
+                self.ring.on_output(is_forwarded);
+                Arrival::Last
+            }
+            Err(Rejected::Gap) if serial == from.copy_serial => {
+                from.copy_serial += 1;
+                Arrival::Gap
+            }
+            Err(Rejected::Gap) => Arrival::Other,
+            Err(Rejected::Mismatch) if is_last && NotFinite::check(&rows.values).is_err() => {
+                Arrival::Disputed(Dispute::ReplayedNan(from.span.end))
+            }
+            Err(Rejected::Mismatch) => Arrival::Disputed(Dispute::Mismatch(from.span.end)),
+        }
+    }
+
+    /// Whether it has the last output of a session that is `length` long, and no peer outside the route can have made that.
+    pub fn has_output(&self, replicas: &Replicas, length: u32) -> bool {
+        self.outputs.end() >= length && (!self.may_hold_old_rows || replicas.is_vouched_for(length - 1))
+    }
+
+    /// Whether the output which the next token will be picked from follows from other tokens than the session's.
+    pub fn has_strayed(&self, progress: &Progress<'_>) -> bool {
+        let awaited = progress.length() - 1;
+        self.outputs.end() > awaited && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
+    }
+
+    /// See [`SavedInputs::choose`].
+    pub fn choose_saved(
+        &mut self,
+        shared: &Shared,
+        progress: &Progress<'_>,
+        replicas: &Replicas,
+        defers_copies: bool,
+    ) -> Vec<u16> {
+        self.saved.choose(shared, progress, replicas, self.outputs.limit(), defers_copies)
+    }
+
+    /// Takes over the `inputs` that an earlier session saved, which has so many `positions` in common with this one.
+    pub fn adopt(&mut self, boundary: u16, mut inputs: ActivationLog, positions: u32) {
+        // The last of the common rows may have come from a token that a ring picked and the client did not.
+        inputs.truncate((positions - 1).min(inputs.end()));
+        inputs.set_limit(self.outputs.limit());
+        self.saved.insert(boundary, inputs);
+    }
+
+    // What goes out.
+
+    /// The position before which the client sends a replica its inputs. Its source sends the rest.
+    pub fn share(&self, shared: &Shared, replicas: &Replicas, replica: &Replica, length: u32) -> u32 {
+        if replica.span.start == 0 {
+            return u32::MAX;
+        }
+        let Some(saved) = self.saved.end(replica.span.start) else { return 0 };
+        // The saved rows are the route's. Behind another source they may count only where a token has come of them.
+        let source = replicas.source_of(replica);
+        let reads_route = source.is_some_and(|it| it.purpose == Purpose::Route);
+        let saved = if reads_route { saved } else { saved.min(length - 1) };
+        if replica.feeder.until() > 0 || replica.is_granted() {
+            return replica.feeder.until().min(saved);
+        }
+        if saved_inputs::is_quicker_from_client(shared, source, replica, saved, length) { saved } else { 0 }
+    }
+
+    /// Sends tokens to the replicas of block 0, and saved inputs to those that the client replays into. Says when there will be more.
+    pub fn feed(
+        &self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        replicas: &mut Replicas,
+        target_class: Class,
+        is_overdue: bool,
+    ) -> Option<Time> {
+        if replicas.route.is_empty() || !progress.may_start {
+            return None;
+        }
+        let is_eager = is_overdue || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
+        let mut wake = None;
+        for replica in replicas.iter_mut().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part()) {
+            let start = replica.span.start;
+            if start == 0 && now < progress.rested {
+                wake = wake.into_iter().chain([progress.rested]).min();
+                continue;
+            }
+            let log = if start == 0 { Some(progress.tokens) } else { self.saved.get(start) };
+            let is_eager = match replica.purpose {
+                Purpose::Route => is_eager || start > 0 || replica.feeder.is_bridged(),
+                Purpose::Target => target_class != Class::Background,
+                Purpose::Standby | Purpose::Idle => start > 0,
+            };
+            if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
+                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
+            }
+        }
+        wake
+    }
+
+    /// Gives up a boundary's saved inputs, for a later session.
+    pub fn take_saved(&mut self, boundary: u16) -> Option<ActivationLog> {
+        self.saved.remove(boundary)
+    }
+
+    // What is dropped.
+
+    /// Frees the outputs that the tokens of a session of this `length` were picked from.
+    pub fn on_token(&mut self, length: u32) {
+        self.outputs.forget_before(length - 1);
+    }
+
+    /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
+    pub fn drop_rows_of_leavers(&mut self, progress: &Progress<'_>, replicas: &Replicas) {
+        let awaited = progress.length() - u32::from(!progress.is_sampling);
+        for leaver in replicas.route.iter().filter(|hop| !replicas.target.contains(hop)) {
+            self.log_mut(leaver.span.end).into_iter().for_each(|log| log.truncate(awaited));
+            self.may_hold_old_rows = true;
+        }
+    }
+
+    /// Notes once no undelivered token can rest on a peer that has left the route. A row that has come through the present route alone
+    /// has continued every running hash on its way, and so confirms all before it.
+    pub fn settle_old_rows(&mut self, progress: &Progress<'_>, replicas: &Replicas) {
+        if self.may_hold_old_rows {
+            self.may_hold_old_rows = replicas.own_from() >= self.outputs.end().max(progress.length());
+        }
+    }
+
+    /// Drops the outputs that no token has been delivered for.
+    pub fn drop_undelivered(&mut self, progress: &Progress<'_>) {
+        self.outputs.truncate(progress.first_undelivered());
+    }
+
+    /// Drops those and all saved inputs, as the replicas are cut back.
+    pub fn cut_back(&mut self, progress: &Progress<'_>) {
+        self.drop_undelivered(progress);
+        self.saved = SavedInputs::default();
+        self.on_rewired(progress);
+    }
+
+    // The ring.
+
+    /// The route's hops have been given other sources, and the ring may drop the next tokens.
+    pub fn on_rewired(&mut self, progress: &Progress<'_>) {
+        self.ring.distrust_until(progress.length() + progress.window);
+    }
+
+    /// Opens the ring for good. False if it was already.
+    pub fn forbid_ring(&mut self) -> bool {
+        self.ring.forbid()
+    }
+
+    /// Closes the route into a ring, or opens it, whichever is cheaper. True if that is a change.
+    pub fn choose_sampler(
+        &mut self,
+        now: Time,
+        shared: &Shared,
+        progress: &Progress<'_>,
+        replicas: &Replicas,
+    ) -> bool {
+        let [first, last] = [replicas.hops().next(), replicas.hops().next_back()].map(Option::flatten);
+        let Some((first, last)) = first.zip(last) else { return false };
+        // A ring would run on while a late client falls further behind.
+        let must_rest = !shared.rest(now, progress.pace_ms).is_zero()
+            || shared.rations_downlink(1 + u32::from(progress.request.verified));
+        let is_change =
+            self.ring.choose(!must_rest && ring::is_worthwhile(shared, &first.advert, &last.advert));
+        if is_change {
+            self.on_rewired(progress);
+        }
+        is_change
+    }
+
+    fn log_mut(&mut self, boundary: u16) -> Option<&mut ActivationLog> {
+        if boundary == self.last_boundary { Some(&mut self.outputs) } else { self.saved.get_mut(boundary) }
+    }
+}
