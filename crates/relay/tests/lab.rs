@@ -43,6 +43,20 @@ fn a_run_scores_the_same_when_checked_again_unless_its_history_was_changed() {
 }
 
 #[test]
+fn a_redraw_is_another_history_of_the_same_world_and_redraw_0_is_the_seeds_own() {
+    for command in [&["run", SMOKE, "--simulate"][..], &["fuzz", "--ordinary", "--seeds", "3"]] {
+        let files = |redraw: &[&str]| {
+            let dir = tempfile::tempdir().unwrap();
+            lab(dir.path(), &[command, &["--out", "."], redraw].concat());
+            ["scenario.toml", "history.jsonl"].map(|name| fs::read(dir.path().join(name)).unwrap())
+        };
+        let [zero, one, one_again, two] = ["0", "1", "1", "2"].map(|redraw| files(&["--redraw", redraw]));
+        assert!(files(&[]) == zero && one == one_again);
+        assert!(zero[0] == one[0] && zero[1] != one[1] && one[1] != two[1]);
+    }
+}
+
+#[test]
 fn an_unknown_field_is_named_before_anything_runs() {
     let dir = tempfile::tempdir().unwrap();
     for flag in ["--set", "--strategy"] {

@@ -49,6 +49,8 @@ pub struct Options {
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
     pub trace: Vec<String>,
+    /// See [`sim::Options::redraw`].
+    pub redraw: u64,
 }
 
 /// One seed's world, and how it went.
@@ -98,7 +100,8 @@ impl Options {
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         let settings: String =
             self.strategy.iter().map(|setting| format!(" --strategy '{setting}'")).collect();
-        format!("relay lab fuzz --seeds {seed}{flags}{settings}")
+        let redraw = if self.redraw == 0 { String::new() } else { format!(" --redraw {}", self.redraw) };
+        format!("relay lab fuzz --seeds {seed}{flags}{settings}{redraw}")
     }
 }
 
@@ -130,7 +133,8 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let run =
         RunOptions { strategy: with_settings(&Strategy::default(), &options.strategy)?, settle_s: None };
     let late = options.late || options.draws_mode(key, "late");
-    let sim_options = sim::Options { run, seeded: false, late, trace: options.trace.clone() };
+    let sim_options =
+        sim::Options { run, seeded: false, late, redraw: options.redraw, trace: options.trace.clone() };
     let mut scenario = world(seed, options);
 
     name_replay_on_panic(Some(options.replay(seed)));

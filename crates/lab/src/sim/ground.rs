@@ -19,8 +19,10 @@ pub(super) struct Ground {
     pub model: Arc<Model>,
     pub swarm: Swarm,
     pub tariff: Tariff,
-    /// Of all that the software and the network draw. The world's draws are the director's.
+    /// Of all that the simulator draws. The world's draws are the director's.
     pub key: Key,
+    /// Of what the nodes' own software draws.
+    pub nodes_key: Key,
     pub trace: Option<Trace>,
     pub has_late_timers: bool,
     /// Whether the scored window is under way.

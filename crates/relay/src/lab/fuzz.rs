@@ -48,15 +48,30 @@ pub struct Args {
     /// Print what these nodes and sessions do, as in p17,s9, or `all`
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     trace: Vec<String>,
+    /// Simulate the same worlds with other random choices by the nodes; 0 is each seed's own history
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    redraw: u64,
     /// Write the first seed's scenario.toml, history.jsonl and report.html here
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
-    let Args { seeds, ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace, out } =
-        args;
-    let options = Options { ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace };
+    let Args {
+        seeds,
+        ordinary,
+        liars,
+        late,
+        real_transport,
+        caller_chooses,
+        patient,
+        strategy,
+        trace,
+        redraw,
+        out,
+    } = args;
+    let options =
+        Options { ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace, redraw };
     if let Some(dir) = out {
         keep(seeds[0].start, &options, &dir, output)?;
     }

@@ -42,6 +42,9 @@ pub struct Args {
     /// Simulate with the seeded model, not the far cheaper hashed one
     #[arg(long, requires = "simulate")]
     seeded: bool,
+    /// Simulate the same world with other random choices by the nodes [default: 0, the seed's own history]
+    #[arg(long, value_name = "N", requires = "simulate")]
+    redraw: Option<u64>,
     /// Print what these simulated nodes and sessions do, as in p17,s9, or `all`
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "simulate")]
     trace: Vec<String>,
@@ -94,11 +97,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         return Ok(true);
     }
     let history = if args.simulate {
-        simulate(
-            &scenario,
-            &sim::Options { run: options, seeded: args.seeded, late: false, trace: args.trace },
-            progress,
-        )?
+        let (seeded, redraw, trace) = (args.seeded, args.redraw.unwrap_or(0), args.trace);
+        simulate(&scenario, &sim::Options { run: options, seeded, late: false, redraw, trace }, progress)?
     } else {
         processes::run(&scenario, &options, out()?, |status| progress(status))?
     };
