@@ -217,6 +217,13 @@ def test_the_longest_jobs_start_first_on_more_threads_and_within_the_cores():
     assert started(schedule(16, 100_000)) == [("large", 8)] * 3 + [("small", 1)] * 2
 
 
+def test_cheap_jobs_pass_all_but_the_longest():
+    costs = {"longest": 6000, "long": 1500, "middling": 200, "cheap": 50, "cheapest": 1}
+    scenarios = {name: Scenario(name, cpu_s, 100) for name, cpu_s in costs.items()}
+    order = started(Schedule([Job(name, "real", 1) for name in costs], scenarios, 32, 100_000))
+    assert [name for name, _ in order] == ["longest", "cheapest", "cheap", "long", "middling"]
+
+
 def test_shorter_jobs_give_way_to_the_longest():
     sixteen = schedule(16, 100_000)
     assert [sixteen.niceness(job) for job, _ in iter(sixteen.start, None)] == [0, 0, 0, 7, 7]
@@ -403,7 +410,9 @@ def test_a_checkout_without_history_says_what_it_could_not_check(repository):
     assert not verdict.failures and "no git history" in verdict.unchecked[0]
 
 
-def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository):
+@pytest.fixture
+def gate(repository):
+    """Runs scripts/gate in the repository, with a shell script as its binary."""
     root = repository.root
     shutil.copytree(ROOT / "scripts/gating", root / "scripts/gating")
     shutil.copy(ROOT / "scripts/gate", root / "scripts")
@@ -414,6 +423,26 @@ def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository
         (root / "relay").chmod(0o755)
         command = [sys.executable, "scripts/gate", "--relay", "relay", "--results", "results", *arguments]
         return subprocess.run(command, cwd=root, capture_output=True, text=True)
+
+    return gate
+
+
+def test_the_gate_stops_at_a_failure_unless_it_is_told_to_keep_going(repository, gate):
+    relay = """echo $6 >>ran; echo '{"false_routes":9}'"""
+    ran = lambda: len((repository.root / "ran").read_text().split())
+    stopped = gate(relay, "lan:real", "--parallel", "1")
+    assert (stopped.returncode, ran(), "not checked: 4 jobs" in stopped.stdout) == (1, 1, True)
+    assert (gate(relay, "lan:real", "--parallel", "1", "--keep-going").returncode, ran()) == (1, 5)
+
+
+def test_a_redraw_is_held_to_the_same_rules_but_is_never_recorded(gate):
+    relay = """case "$*" in *"--redraw 2") n=2001 ;; *) n=900 ;; esac; echo '{"pause_p99":'$n'}'"""
+    assert [gate(relay, "smoke", "--redraw", redraw).returncode for redraw in "012"] == [0, 0, 1]
+    assert gate(relay, "smoke", "--redraw", "1", "--record").returncode == 2
+
+
+def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository, gate):
+    root = repository.root
 
     def breaking(seeds):
         return f"""case "$6" in {seeds}) n=1 ;; *) n=0 ;; esac; echo $6 >>ran; echo '{{"false_routes":'$n'}}'; exit $n"""

@@ -29,7 +29,7 @@ class Mean:
 
     def of(self, results):
         """None if a run is missing. Single seeds differ by nearly as much as the margin."""
-        values = [float(result.scores[self.score]) for result in results if result.job in self.jobs and not result.error]
+        values = [float(result.scores[self.score]) for result in results if result.job.redrawn(0) in self.jobs and not result.error]
         return round(statistics.mean(values), 1) if len(values) == len(self.jobs) else None
 
 

@@ -1,14 +1,15 @@
 """Which simulations the gate runs, and what each costs."""
 
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 COSTS = "scenarios/recorded/costs.toml"
 
 # What each variant adds to `relay lab run`.
 VARIANTS = {
     "real": ["--set", "network.real_transport=true"],
-    "ideal": ["--set", "network.real_transport=false"],
+    # Only the real transport loses packets, and takes CPU time.
+    "ideal": ["--set", "network.real_transport=false", "--set", "network.loss=0", "--set", "network.clients_per_core=1"],
     "no-gossip": ["--set", "network.real_transport=true", "--strategy", "gossip=false"],
 }
 
@@ -22,18 +23,24 @@ FEWEST_CORES_FOR_ALL = 16
 
 @dataclass(frozen=True, order=True)
 class Job:
-    """One simulation. It displays as `smoke:real:3`."""
+    """One simulation. It displays as `smoke:real:3`, and its second redraw as `smoke:real:3~2`."""
 
     scenario: str
     variant: str
     seed: int
+    redraw: int = 0
 
     def __str__(self):
-        return f"{self.scenario}:{self.variant}:{self.seed}"
+        return f"{self.scenario}:{self.variant}:{self.seed}" + (f"~{self.redraw}" if self.redraw else "")
 
     def arguments(self):
         path = f"scenarios/{self.scenario}.toml"
-        return ["lab", "run", path, "--simulate", "--set", f"seed={self.seed}", *VARIANTS[self.variant]]
+        redraw = ["--redraw", str(self.redraw)] if self.redraw else []
+        return ["lab", "run", path, "--simulate", "--set", f"seed={self.seed}", *VARIANTS[self.variant], *redraw]
+
+    def redrawn(self, redraw: int) -> "Job":
+        """The same world, with other random choices by the nodes. Redraw 0 is the seed's own history."""
+        return replace(self, redraw=redraw)
 
     def command(self):
         """What repeats it."""

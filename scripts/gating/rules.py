@@ -84,6 +84,13 @@ def judge(results, recorded, run_further, verdict):
     verdict.gains += _gains(recorded, results)
 
 
+def has_failed(results: list[Result], recorded: Records) -> bool:
+    """Whether these runs fail the gate, whatever others will show."""
+    verdict = Verdict()
+    _judge_means(results, recorded.best, verdict)
+    return bool(verdict.failures) or any(_why_it_fails(result, recorded.breakers.get(result.job.scenario)) for result in results)
+
+
 def _why_it_fails(result, breaker):
     if result.error:
         return "and so has shown nothing"
@@ -113,7 +120,7 @@ def _settle_doubt(doubtful, results, run_further, verdict):
     jobs = [dataclasses.replace(doubtful[0].job, seed=seed) for seed in FURTHER_SEEDS]
     known = [result for result in results if result.job in jobs]
     rest = [job for job in jobs if all(job != result.job for result in known)]
-    further = known + run_further(rest, lambda result: not result.is_clean)
+    further = known + run_further(rest, lambda so_far: not all(result.is_clean for result in so_far))
     if again := next((result for result in further if not result.is_clean), None):
         verdict.failures.append(f"{story}, and of ten further seeds {again}{commands}\n  {again.job.command()}")
     else:

@@ -1,100 +1,100 @@
-"""Runs jobs, each as a process of its own, so that one which panics or runs out of memory takes no other with it."""
+"""Gets the jobs' results: those that were kept, and the others by running them."""
 
-import hashlib
-import json
 import os
-import subprocess
 import sys
-import tempfile
 import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
 
 from . import machine
-from .rules import Result
+from .kept import Entry, Store
+from .plan import Job, Scenario
+from .process import Process
+from .rules import Result, in_words
 from .schedule import Schedule
+from .simulator import Simulator
+from .sources import digest_of
 
-# Of a failed job's stderr. A panic's message is in its last lines.
-ERROR_LINES = 4
 
-
+@dataclass
 class Runner:
-    def __init__(self, binary, root, scenarios, cores, results_file=None):
-        self._binary, self._root, self._scenarios, self._cores = binary.resolve(), root, scenarios, cores
-        self._binary_hash = hashlib.sha256(binary.read_bytes())
-        self._results_file = results_file
-        lines = results_file.read_text().splitlines() if results_file and results_file.exists() else []
-        self._kept = {line["fingerprint"]: line["scores"] for line in map(json.loads, lines)}
+    simulator: Simulator
+    root: Path
+    scenarios: dict[str, Scenario]
+    cores: int
+    stores: list[Store]
+    # Whether to run even the jobs whose results were kept.
+    is_fresh: bool = False
+    # Those that then gave other scores.
+    unsteady: list[Job] = field(default_factory=list)
 
-    def run(self, jobs, is_enough=lambda result: False):
-        """The jobs' results. After one that `is_enough`, the rest are given up."""
-        results = [Result(job, self._kept[mark]) for job in jobs if (mark := self._fingerprint(job)) in self._kept]
+    def __post_init__(self) -> None:
+        self._versions = {name: self._version(name) for name in self.scenarios}
+
+    def run(self, jobs: list[Job], is_enough: Callable[[list[Result]], bool] = lambda results: False) -> list[Result]:
+        """The jobs' results. Once those so far are enough, the rest are given up."""
+        results = [] if self.is_fresh else self.kept(jobs)
         waiting = set(jobs) - {result.job for result in results}
-        schedule = Schedule(waiting, self._scenarios, self._cores, machine.memory_mb())
-        running = {}
+        if waiting and not is_enough(results):
+            self._simulate(waiting, results, is_enough)
+        return sorted(results, key=lambda result: result.job)
+
+    def kept(self, jobs: list[Job]) -> list[Result]:
+        results: dict[Job, Result] = {}
+        for store in self.stores:
+            found = {job: entry for job in jobs if job not in results and (entry := store.get(self._key(job)))}
+            for job, entry in found.items():
+                results[job] = Result(job, entry["scores"])
+                self._keep(job, entry)
+            which = in_words(Counter(job.scenario for job in found))
+            print(f"reused {len(found)} of {len(jobs)} results from {store.path}{which and ': '}{which}", file=sys.stderr)
+        return list(results.values())
+
+    def _simulate(self, jobs: set[Job], results: list[Result], is_enough: Callable[[list[Result]], bool]) -> None:
+        binary, total = self.simulator.binary(), len(results) + len(jobs)
+        schedule = Schedule(jobs, self.scenarios, self.cores, machine.memory_mb())
+        running: dict[int, Process] = {}
         try:
-            while len(results) < len(jobs) and not any(map(is_enough, results)):
+            while len(results) < total and not is_enough(results):
                 for job, threads in iter(schedule.start, None):
-                    run = _Run(job, threads, schedule.niceness(job), self._binary, self._root)
-                    running[run.process.pid] = run
+                    process = Process(job, threads, schedule.niceness(job), binary, self.root)
+                    running[process.child.pid] = process
                 pid, status, usage = os.wait4(-1, 0)
-                run = running.pop(pid)
-                schedule.end(run.job)
-                results.append(run.result(status))
+                process = running.pop(pid)
+                job, result = process.job, process.result(status)
+                schedule.end(job)
+                if self._version(job.scenario) != self._versions[job.scenario]:
+                    raise ValueError(f"the scenario of {job} changed while the gate ran; run the gate again")
+                results.append(result)
                 cost = {"cpu_s": round(usage.ru_utime + usage.ru_stime), "memory_mb": usage.ru_maxrss >> 10}
-                self._keep(results[-1], cost)
+                if result.scores:
+                    self._keep(job, {"job": str(job), "fingerprint": self._key(job), **cost, "scores": result.scores})
                 print(
-                    f"{len(results)} of {len(jobs)}: {run.job} took {time.monotonic() - run.began:.0f} s,",
+                    f"{len(results)} of {total}: {job} took {time.monotonic() - process.began:.0f} s,",
                     f"{cost['cpu_s']} s of CPU and {cost['memory_mb']} MB",
                     file=sys.stderr,
                 )
         finally:
-            for run in running.values():
-                run.process.kill()
-                run.process.wait()
-        return sorted(results, key=lambda result: result.job)
+            for process in running.values():
+                process.child.kill()
+                process.child.wait()
 
-    def _fingerprint(self, job):
-        """A simulation's result follows from the binary, the scenario and the job alone."""
-        digest = self._binary_hash.copy()
-        digest.update((self._root / f"scenarios/{job.scenario}.toml").read_bytes() + str(job).encode())
-        return digest.hexdigest()[:16]
+    def _version(self, scenario: str) -> tuple[int, bytes]:
+        path = self.root / f"scenarios/{scenario}.toml"
+        return path.stat().st_ctime_ns, path.read_bytes()
 
-    def _keep(self, result, cost):
-        if self._results_file and result.scores:
-            line = {"job": str(result.job), "fingerprint": self._fingerprint(result.job), **cost, "scores": result.scores}
-            with self._results_file.open("a") as file:
-                file.write(json.dumps(line) + "\n")
+    def _key(self, job: Job) -> str:
+        """A result follows from the simulator, the scenario, the arguments, and how its process is started and read."""
+        how = Path(__file__).with_name("process.py").read_bytes()
+        return digest_of(self.simulator.identity, self._versions[job.scenario][1], job.arguments(), how)
 
-
-class _Run:
-    """One job's process."""
-
-    def __init__(self, job, threads, niceness, binary, root):
-        self.job, self.began = job, time.monotonic()
-        self._stdout, self._stderr = (tempfile.TemporaryFile("w+", errors="replace") for _ in range(2))
-        # No `RELAY_*` variable may change what is run.
-        environment = {"RAYON_NUM_THREADS": str(threads)}
-        self.process = subprocess.Popen(
-            [binary, *job.arguments()],
-            cwd=root,
-            env=environment,
-            stdin=subprocess.DEVNULL,
-            stdout=self._stdout,
-            stderr=self._stderr,
-            preexec_fn=lambda: os.nice(niceness),
-        )
-
-    def result(self, wait_status):
-        code = self.process.returncode = os.waitstatus_to_exitcode(wait_status)
-        stdout, stderr = map(_lines, [self._stdout, self._stderr])
-        # A run that broke a promise exits 1, and still ends with its scores.
-        if code in (0, 1) and stdout:
-            result = Result(self.job, json.loads(stdout[-1]))
-            if code == 0 or result.broken:
-                return result
-        return Result(self.job, {}, error=f"exit status {code}: {' | '.join(stderr[-ERROR_LINES:])}")
-
-
-def _lines(file):
-    with file:
-        file.seek(0)
-        return file.read().splitlines()
+    def _keep(self, job: Job, entry: Entry) -> None:
+        for store in self.stores:
+            earlier = store.get(entry["fingerprint"])
+            if earlier and earlier["scores"] == entry["scores"]:
+                continue
+            if earlier:
+                self.unsteady.append(job)
+            store.put(entry)

@@ -2,6 +2,8 @@
 
 import math
 
+from .plan import Scenario
+
 # A simulation's windows end with their slowest shard, so further threads mostly wait.
 MOST_THREADS = 8
 # So each thread beyond the first keeps only this share of a core busy.
@@ -16,12 +18,23 @@ def busy_cores(threads):
     return 1 + FURTHER_THREAD * (threads - 1)
 
 
+def _rank(cost: Scenario, most_s: float) -> tuple[int, float]:
+    if cost.cpu_s == most_s:
+        return 0, 0
+    return (1, cost.cpu_s) if cost.is_cheap else (2, -cost.cpu_s)
+
+
 class Schedule:
-    """Hands out the longest job that fits beside those that run."""
+    """Hands out the next job that fits beside those that run.
+
+    The longest scenario bounds the whole, so it starts first. The cheap ones follow, shortest first, since they show most
+    failures within a minute. The rest go longest first, so that they end together.
+    """
 
     def __init__(self, jobs, scenarios, cores, memory_mb):
         self._cost = lambda job: scenarios[job.scenario]
-        self._waiting = sorted(jobs, key=lambda job: (-self._cost(job).cpu_s, job))
+        most_s = max((self._cost(job).cpu_s for job in jobs), default=0)
+        self._waiting = sorted(jobs, key=lambda job: (_rank(self._cost(job), most_s), job))
         self._cores, self._memory_mb = cores, MEMORY_SHARE * memory_mb
         self._threads = {}
         # If no job lasts over half of the ideal time of all, the short ones can fill the gaps.
