@@ -2,6 +2,10 @@
 verdicts=()
 failed=0
 
+# Whatever takes all cores beside scripts/test holds a lock on this, and the tests on real clocks wait until it ends.
+busy="${CARGO_TARGET_DIR:-target}/busy.lock"
+mkdir -p "$(dirname "$busy")"
+
 # step NAME COMMAND...
 step() {
     local name=$1 began=$SECONDS verdict=ok

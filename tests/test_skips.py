@@ -50,7 +50,7 @@ def test_a_mistake_in_the_tests_own_network_is_not_blamed_on_the_kernel(monkeypa
 
 
 def test_ci_forbids_skips():
-    assert "scripts/test run --forbid-skips" in (ROOT / ".ci/run").read_text()
+    assert "scripts/test --forbid-skips" in (ROOT / ".ci/run").read_text()
 
 
 def test_every_test_that_rust_ignores_is_listed():

@@ -1,0 +1,34 @@
+"""scripts/rust-tests, in a tiny workspace."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parent.parent
+KINDS = {"tests/world.rs": "deterministic", "tests/scenario.rs": "deterministic", "src/lib.rs": "real-clocks", "tests/new.rs": "real-clocks"}
+
+
+@pytest.mark.parametrize("failing", [None, "tests/scenario.rs", "src/lib.rs"])
+def test_every_binary_runs_once_in_its_crate_and_one_that_fails_fails_its_kind(tmp_path, failing):
+    shutil.copytree(ROOT / "scripts", tmp_path / "scripts")
+    crate = tmp_path / "crates/lab"
+    for name in KINDS:
+        (crate / name).parent.mkdir(parents=True, exist_ok=True)
+        needed = "nothing" if name == failing else name
+        (crate / name).write_text(f'#[test] fn of_{Path(name).stem}() {{ std::fs::read("{needed}").unwrap(); }}')
+    (crate / "Cargo.toml").write_text('[package]\nname = "lab"\nedition = "2024"\n')
+    (tmp_path / "Cargo.toml").write_text('[workspace]\nmembers = ["crates/*"]\nresolver = "3"\n')
+
+    def run(*command):
+        environment = {**os.environ, "CARGO_TARGET_DIR": "target"}
+        return subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True, check=False)
+
+    run("cargo", "generate-lockfile").check_returncode()
+    for kind in set(KINDS.values()):
+        ran = run(sys.executable, "scripts/rust-tests", kind)
+        assert ran.returncode == (KINDS.get(failing) == kind), ran.stdout + ran.stderr
+        assert [ran.stdout.count(f"test of_{Path(name).stem} ...") for name in KINDS] == [each == kind for each in KINDS.values()]
