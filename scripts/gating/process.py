@@ -20,7 +20,7 @@ FIRST_ARENA = "32MiB"
 class Process:
     def __init__(self, job: Job, threads: int, niceness: int, binary: Path, root: Path) -> None:
         self.job, self.began = job, time.monotonic()
-        self._stdout, self._stderr = (tempfile.TemporaryFile("w+", errors="replace") for _ in range(2))
+        self._stdout, self._stderr = (tempfile.TemporaryFile("w+", errors="replace") for _ in range(2))  # noqa: SIM115
         self.child = subprocess.Popen(
             [binary, *job.arguments()],
             cwd=root,
@@ -29,7 +29,7 @@ class Process:
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
-            preexec_fn=lambda: os.nice(niceness),
+            preexec_fn=lambda: os.nice(niceness),  # noqa: PLW1509 (the gate has one thread)
         )
 
     def result(self, wait_status: int) -> Result:
