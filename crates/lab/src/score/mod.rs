@@ -38,6 +38,8 @@ pub struct Scores {
     pub sessions: usize,
     /// The share of those that was refused.
     pub refused_share: f64,
+    /// How many sessions were refused in the whole run, its warm-up and its tail included.
+    pub refused_in_all: usize,
     /// Of all sessions, in the scored window.
     pub tokens_per_s: Figure,
     /// The yardstick for pace.
@@ -159,6 +161,7 @@ impl Scores {
             false_routes: false_routes(scenario, history).len(),
             sessions,
             refused_share: refused as f64 / sessions.max(1) as f64,
+            refused_in_all: history.sessions.iter().filter(|it| it.end == End::Refused).count(),
             tokens_per_s: Figure(in_window as f64 / scenario.measure_s),
             idle_chain_ms: Figure(idle_chain_ms(scenario)),
             pace_p50: pace.percentile(50),

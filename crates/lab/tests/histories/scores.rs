@@ -56,6 +56,14 @@ fn only_the_window_is_scored_but_all_its_tokens_are_throughput() {
 }
 
 #[test]
+fn a_refusal_after_the_window_counts_only_for_the_whole_run() {
+    let mut story = Story::new();
+    story.scenario.measure_s = 10.0;
+    let scores = story.session(20_000, &[]).ends(20_500, End::Refused).scores();
+    assert_eq!((scores.refused_share, scores.refused_in_all), (0.0, 1));
+}
+
+#[test]
 fn a_hole_lasts_while_some_block_has_no_holder_and_counts_from_time_0() {
     let mut story = Story::new();
     story.crashes(-4_000, "front").serves(3_000, "front", [0, 12]).cut(0, END, &["front"], &[]);
