@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from gating import kept, records, sources
+from gating import kept, ranks, records, sources
 
 ROOT = Path(__file__).resolve().parent.parent
 JOBS = ["cpus:real:1", "lan:real:1"]
@@ -244,6 +244,21 @@ def test_a_damaged_entry_or_a_cache_that_cannot_be_written_costs_only_time(clone
     assert [clone.reused(), clone.reused()] == [1, 2]
     clone.environment["XDG_CACHE_HOME"] = str(path)
     assert clone.reused() == 0
+
+
+def test_a_commit_is_built_apart_for_a_comparison_and_shares_its_results_with_a_checkout_of_it(clone):
+    others = "".join(rf',\"{score}\":0' for score in ranks.SCORES)
+    clone.replace("crates/relay/src/output.rs", "{broken}", "{broken}" + others)
+    identity = ["-c", "user.name=A", "-c", "user.email=a@example.org", "-c", "commit.gpgsign=false"]
+    for command in [["init"], ["add", "--all"], ["commit", "--message", "The base"]]:
+        clone.run("git", *identity, *command).check_returncode()
+    assert clone.reused("--redraw", "7") == 0
+    plant_a_fault(clone)
+    gate = clone.gate("--against", "HEAD")
+    assert "FAILED: lan:real:1 is worse than its base in broken" in gate.stdout, gate.stderr
+    assert "reused 2 of 20" in gate.stderr
+    assert '"false_routes":9' in clone.run("target/release/relay").stdout
+    assert clone.gate("--against", "no-such-branch").returncode == 2
 
 
 def entry(key):

@@ -4,7 +4,7 @@ import contextlib
 import json
 import os
 import sys
-import tempfile
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,19 @@ MOST_ENTRIES = 10_000
 
 def users_folder() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "relay-chain", "gate")
+
+
+def replace(path: Path, text: str) -> None:
+    """A reader finds the old text or the new, even if the disk fills up."""
+    draft = path.resolve().with_name(f".{path.name}.{uuid.uuid4()}")
+    try:
+        with draft.open("w") as file:
+            file.write(text)
+            file.flush()
+            os.fsync(file)
+        draft.replace(path.resolve())
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 class Cache:
@@ -36,9 +49,7 @@ class Cache:
     def put(self, entry: Entry) -> None:
         try:
             self.path.mkdir(parents=True, exist_ok=True)
-            with tempfile.NamedTemporaryFile("w", dir=self.path, delete=False) as draft:
-                json.dump(entry, draft)
-            os.replace(draft.name, self.path / entry["fingerprint"])
+            replace(self.path / entry["fingerprint"], json.dumps(entry))
             self._evict()
         except OSError as error:
             print(f"the result of {entry['job']} could not be kept: {error}", file=sys.stderr)

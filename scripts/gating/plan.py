@@ -19,6 +19,8 @@ TOO_LARGE = {"soak", "lanternfish-10x", "region-cut-sharded"}
 CHEAP_CPU_S = 60
 CHEAP_SEEDS = range(1, 6)
 FEWEST_CORES_FOR_ALL = 16
+# They take about a second a run, and have so few sessions that a median of five runs is largely luck.
+SMALL, SMALL_SEEDS = ["smoke", "return"], range(1, 26)
 
 
 @dataclass(frozen=True, order=True)
@@ -31,7 +33,11 @@ class Job:
     redraw: int = 0
 
     def __str__(self):
-        return f"{self.scenario}:{self.variant}:{self.seed}" + (f"~{self.redraw}" if self.redraw else "")
+        return f"{self.group}:{self.seed}" + (f"~{self.redraw}" if self.redraw else "")
+
+    @property
+    def group(self) -> str:
+        return f"{self.scenario}:{self.variant}"
 
     def arguments(self):
         path = f"scenarios/{self.scenario}.toml"
@@ -78,6 +84,11 @@ class Scenario:
             usual = [run for run in usual if run[0] == variant] or [(variant, seed) for _, seed in usual]
         return {Job(self.name, each, seed) for each, own in usual for seed in seeds or [own]}
 
+    def full_jobs(self, variant: str | None = None, seeds: list[int] | None = None) -> set[Job]:
+        """The same for `--full`, which has every scenario with either transport."""
+        usual = SMALL_SEEDS if self.name in SMALL else CHEAP_SEEDS
+        return {Job(self.name, each, seed) for each in ("ideal", "real") if variant in (None, each) for seed in seeds or usual}
+
 
 def read_scenarios(root):
     """Every scenario in the folder, by name. None can be left out by having no cost recorded."""
@@ -90,20 +101,44 @@ def read_scenarios(root):
     return scenarios
 
 
-def select(scenarios, patterns, seeds=None):
+def select(scenarios, patterns, seeds=None, is_full=False):
     """The jobs that patterns of the form SCENARIO[:VARIANT[:SEEDS]] name. `*` stands for the usual ones of a part."""
     jobs = set()
     for pattern in patterns:
-        name, variant, own_seeds = [None if part == "*" else part for part in f"{pattern}:*:*".split(":")[:3]]
-        if variant and variant not in VARIANTS:
-            raise ValueError(f"`{pattern}`: the variants are {', '.join(VARIANTS)}")
-        names = scenarios.keys() & {name} if name else scenarios.keys() - TOO_LARGE
-        wanted = parse_seeds(own_seeds) if own_seeds else seeds
-        found = {job for each in names for job in scenarios[each].jobs(variant, wanted)}
+        name, variant, own_seeds = _parts(pattern)
+        names = scenarios.keys() & {name} if name else scenarios.keys() - (set() if is_full else TOO_LARGE)
+        jobs_of = Scenario.full_jobs if is_full else Scenario.jobs
+        found = {job for each in names for job in jobs_of(scenarios[each], variant, own_seeds or seeds)}
         if not found:
             raise ValueError(f"`{pattern}` names no job; `scripts/gate --list` names the usual ones")
         jobs |= found
     return sorted(jobs)
+
+
+def without(jobs: list[Job], patterns: list[str]) -> list[Job]:
+    left = set(jobs)
+    for pattern in patterns:
+        name, variant, seeds = _parts(pattern)
+        named = {it for it in jobs if name in (None, it.scenario) and variant in (None, it.variant) and it.seed in (seeds or [it.seed])}
+        if not named:
+            raise ValueError(f"`--skip {pattern}` names none of the jobs")
+        left -= named
+    return sorted(left)
+
+
+def deal(jobs: list[Job], scenarios: dict[str, Scenario], count: int) -> list[list[Job]]:
+    """Into parts of about equal cost."""
+    parts: list[list[Job]] = [[] for _ in range(count)]
+    for job in sorted(jobs, key=lambda job: (-scenarios[job.scenario].cpu_s, job)):
+        min(parts, key=lambda part: sum(scenarios[it.scenario].cpu_s for it in part)).append(job)
+    return [sorted(part) for part in parts]
+
+
+def _parts(pattern: str) -> tuple[str | None, str | None, list[int] | None]:
+    name, variant, seeds = [None if part == "*" else part for part in f"{pattern}:*:*".split(":")[:3]]
+    if variant and variant not in VARIANTS:
+        raise ValueError(f"`{pattern}`: the variants are {', '.join(VARIANTS)}")
+    return name, variant, parse_seeds(seeds) if seeds else None
 
 
 def parse_seeds(text):

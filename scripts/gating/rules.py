@@ -91,13 +91,24 @@ def has_failed(results: list[Result], recorded: Records) -> bool:
     return bool(verdict.failures) or any(_why_it_fails(result, recorded.breakers.get(result.job.scenario)) for result in results)
 
 
-def _why_it_fails(result, breaker):
+def why_it_is_void(result: Result) -> str | None:
+    """What fails a run whatever was recorded."""
     if result.error:
         return "and so has shown nothing"
     if result.scores.get("violations", 0) > sum(result.scores.get("violations_by_kind", {}).values()):
         return f"but counts {result.scores['violations']} `violations`, and one of no kind could be a wrong token"
     if any(kind in result.kinds for kind in FATAL_KINDS):
         return "and a wrong, missing or repeated token is never excused"
+    return None
+
+
+def judge_void(results: list[Result], verdict: Verdict) -> None:
+    verdict.failures += [f"{it}, {why}\n  {it.job.command()}" for it in results if (why := why_it_is_void(it))]
+
+
+def _why_it_fails(result, breaker):
+    if why := why_it_is_void(result):
+        return why
     if breaker and result.broken > breaker.limit:
         return f"over twice its recorded {breaker.worst} plus 10"
     if breaker and sum((excess := breaker.excess(result.kinds)).values()) > MOST_BY_CHANCE:

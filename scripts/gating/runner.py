@@ -35,22 +35,27 @@ class Runner:
 
     def run(self, jobs: list[Job], is_enough: Callable[[list[Result]], bool] = lambda results: False) -> list[Result]:
         """The jobs' results. Once those so far are enough, the rest are given up."""
-        results = [] if self.is_fresh else self.kept(jobs)
-        waiting = set(jobs) - {result.job for result in results}
+        kept = {} if self.is_fresh else self._kept(jobs)
+        for job, entry in kept.items():
+            self._keep(job, entry)
+        results, waiting = [Result(job, entry["scores"]) for job, entry in kept.items()], set(jobs) - kept.keys()
         if waiting and not is_enough(results):
             self._simulate(waiting, results, is_enough)
         return sorted(results, key=lambda result: result.job)
 
-    def kept(self, jobs: list[Job]) -> list[Result]:
-        results: dict[Job, Result] = {}
+    def merged(self, jobs: list[Job]) -> list[Result]:
+        """Runs nothing. A job that was not kept has no scores, so a lost part cannot pass the gate."""
+        kept, lost = self._kept(jobs), "no file has it for this simulator and scenario"
+        return [Result(job, kept[job]["scores"]) if job in kept else Result(job, {}, error=lost) for job in jobs]
+
+    def _kept(self, jobs: list[Job]) -> dict[Job, Entry]:
+        kept: dict[Job, Entry] = {}
         for store in self.stores:
-            found = {job: entry for job in jobs if job not in results and (entry := store.get(self._key(job)))}
-            for job, entry in found.items():
-                results[job] = Result(job, entry["scores"])
-                self._keep(job, entry)
+            found = {job: entry for job in jobs if job not in kept and (entry := store.get(self._key(job)))}
             which = in_words(Counter(job.scenario for job in found))
             print(f"reused {len(found)} of {len(jobs)} results from {store.path}{which and ': '}{which}", file=sys.stderr)
-        return list(results.values())
+            kept |= found
+        return kept
 
     def _simulate(self, jobs: set[Job], results: list[Result], is_enough: Callable[[list[Result]], bool]) -> None:
         binary, total = self.simulator.binary(), len(results) + len(jobs)

@@ -1,5 +1,6 @@
 """The binary that runs the jobs, and the name under which its results may be kept."""
 
+import fcntl
 import json
 import shutil
 import tempfile
@@ -12,39 +13,55 @@ SAVING_NS = 1_000_000_000
 
 
 class Simulator:
-    """A private copy of `given`, or of a release build of the checkout, which is made only once a job has to run."""
+    """A private copy of `given`, or of a release build of the checkout or its `commit`, made only once a job has to run."""
 
-    def __init__(self, root: Path, given: Path | None = None) -> None:
-        self._root = root
+    def __init__(self, root: Path, given: Path | None = None, commit: str | None = None) -> None:
+        self.is_given, self._root = bool(given), root
         self._folder = tempfile.TemporaryDirectory(prefix="relay-gate-")
         self._copy = Path(self._folder.name, "relay")
         if given:
             shutil.copy(given, self._copy)
             self.identity = sources.digest_of(self._copy.read_bytes())
-        else:
-            self._sources = sources.read(root)
-            self.identity = self._sources.digest
+            return
+        workspace = json.loads(sources.output(root, "cargo", "metadata", "--no-deps", "--format-version=1"))
+        self._target = Path(workspace["target_directory"])
+        if commit:
+            self._root, self._target = _unpack(root, commit, Path(self._folder.name).resolve()), self._target / "against"
+        self._sources = sources.read(self._root)
+        self.identity = self._sources.digest
 
     def binary(self) -> Path:
         if not self._copy.exists():
-            self._discard_doubtful_builds()
-            messages = self._cargo("build", "--release", "--package", sources.COMMANDS, "--message-format=json-render-diagnostics")
-            (built,) = (path for line in messages.splitlines() if (path := json.loads(line).get("executable")))
-            shutil.copy(built, self._copy)
-            if sources.read(self._root) != self._sources:
-                raise ValueError("the simulator's sources changed while it was built; run the gate again")
+            self._target.mkdir(parents=True, exist_ok=True)
+            with (self._target / "gate.lock").open("w") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                self._build()
         return self._copy
+
+    def _build(self) -> None:
+        self._discard_doubtful_builds()
+        messages = self._in_release("build", "--package", sources.COMMANDS, "--message-format=json-render-diagnostics")
+        (built,) = (path for line in messages.splitlines() if (path := json.loads(line).get("executable")))
+        shutil.copy(built, self._copy)
+        if sources.read(self._root) != self._sources:
+            raise ValueError("the simulator's sources changed while it was built; run the gate again")
 
     def _discard_doubtful_builds(self) -> None:
         """Cargo goes by `mtime`. So it misses a change that kept an old one, and trusts what another checkout has built."""
         backdated = {str(path): ctime for path, ctime in self._sources.files.items() if ctime - path.stat().st_mtime_ns > SAVING_NS}
         doubts = sources.digest_of(str(self._root), backdated)
-        target = json.loads(self._cargo("metadata", "--no-deps", "--format-version=1"))["target_directory"]
-        settled = Path(target, "release", "gate-stamp")
+        settled = self._target / "release" / "gate-stamp"
         if not settled.exists() or settled.read_text() != doubts:
-            self._cargo("clean", "--quiet", "--release", *(f"--package={crate}" for crate in self._sources.crates))
+            self._in_release("clean", "--quiet", *(f"--package={crate}" for crate in self._sources.crates))
             settled.parent.mkdir(parents=True, exist_ok=True)
             settled.write_text(doubts)
 
-    def _cargo(self, *arguments: str) -> str:
-        return sources.output(self._root, "cargo", *arguments, "--locked")
+    def _in_release(self, *arguments: str) -> str:
+        return sources.output(self._root, "env", f"CARGO_TARGET_DIR={self._target}", "cargo", *arguments, "--release", "--locked")
+
+
+def _unpack(repository: Path, commit: str, folder: Path) -> Path:
+    archive = str(folder / "tree.tar")
+    sources.output(repository, "git", "archive", "--prefix=tree/", "--output", archive, f"{commit}^{{tree}}")
+    sources.output(folder, "tar", "--extract", "--touch", "--file", archive)
+    return folder / "tree"

@@ -33,6 +33,10 @@ def of_results(results, breakers):
     return "\n".join([_aligned(rows, left=(0, len(rows[0]) - 1)), *means])
 
 
+def of_comparison(titles: list[str], rows: list[list[str]]) -> str:
+    return _aligned([titles, *rows], left=range(len(titles)))
+
+
 def _most(breaker):
     """What a run may break in all, if it keeps to the recorded kinds."""
     return breaker.limit if breaker.kinds is None else min(breaker.limit, 2 * sum(breaker.kinds.values()) + MOST_BY_CHANCE)

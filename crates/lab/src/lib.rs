@@ -4,7 +4,6 @@
 pub mod check;
 mod edge;
 pub mod fuzz;
-pub mod gate;
 pub mod history;
 pub mod hosts;
 pub mod link;

@@ -85,50 +85,14 @@ fn a_fuzzed_seed_can_be_kept_and_checked() {
 }
 
 #[test]
-fn the_gate_merges_slices_and_fails_on_a_worse_score_or_a_lost_slice() {
-    let dir = tempfile::tempdir().unwrap();
-    let dir = dir.path();
-    fs::create_dir(dir.join("scenarios")).unwrap();
-    let brief = fs::read_to_string(SMOKE).unwrap().replace("measure_s = 36", "measure_s = 2");
-    fs::write(dir.join("scenarios/brief.toml"), &brief).unwrap();
-    let gate = |args: &str| {
-        let args = format!("gate brief:ideal --recorded scores {args}");
-        lab(dir, &args.split_whitespace().collect::<Vec<_>>())
-    };
-    let slices = [gate("--part 0/2 --out a"), gate("--part 1/2 --out b")];
-    assert_eq!(slices.map(|slice| slice.last_line["jobs"].as_u64()), [Some(3), Some(2)]);
-    assert_eq!(gate("--merge a b --record").code, 0);
-    assert_eq!(gate("--merge a").code, 1);
-
-    let same = gate("");
-    assert_eq!((same.code, &same.last_line["unrecorded"]), (0, &0.into()), "{}", same.stderr);
-    fs::write(dir.join("scenarios/brief.toml"), brief.replace("step_ms = 1.0", "step_ms = 4.0")).unwrap();
-    let slower = gate("");
-    assert_eq!(slower.code, 1);
-    assert!(slower.last_line["worse"].as_array().unwrap().contains(&"brief:ideal pace_p50".into()));
-}
-
-/// If a change makes a score worse on purpose, `docs/LAB.md` says how to record that.
-#[test]
-fn the_small_scenarios_score_no_worse_than_was_recorded() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let gate = lab(&root, &["gate", "--small", "--parallel", "2"]);
-    assert_eq!((gate.code, &gate.last_line["unrecorded"]), (0, &0.into()), "{}", gate.stderr);
-}
-
-#[test]
 fn out_replaces_an_earlier_run_and_nothing_else() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, smoke) = (dir.path(), fs::read(SMOKE).unwrap());
     let run = |out| lab(dir, &["run", SMOKE, "--out", out, "--simulate"]);
     for name in ["scenario.toml", "history.jsonl", "report.html"] {
         fs::write(dir.join(name), &smoke).unwrap();
-        let scenarios = SMOKE.trim_end_matches("smoke.toml");
-        for refused in
-            [run("."), lab(dir, &["gate", "smoke:ideal:1", "--scenarios", scenarios, "--out", name])]
-        {
-            assert_eq!((refused.code, refused.stderr.contains(name)), (2, true), "{}", refused.stderr);
-        }
+        let refused = run(".");
+        assert_eq!((refused.code, refused.stderr.contains(name)), (2, true), "{}", refused.stderr);
         assert_eq!(fs::read(dir.join(name)).unwrap(), smoke);
         fs::remove_file(dir.join(name)).unwrap();
     }

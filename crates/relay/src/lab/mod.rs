@@ -3,7 +3,6 @@
 mod check;
 mod folder;
 mod fuzz;
-mod gate;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod heap;
 mod merge;
@@ -29,8 +28,6 @@ enum Command {
     Merge(merge::Args),
     /// Simulate small random worlds under storms of faults, after which every session must finish
     Fuzz(fuzz::Args),
-    /// Simulate every scenario on five seeds, and compare the scores with the recorded ones
-    Gate(gate::Args),
 }
 
 /// A broken promise is a result, not an error: the summary stays the last line, and the exit code is 1.
@@ -40,7 +37,6 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<ExitCode> {
         Command::Check(args) => check::run(args, output),
         Command::Merge(args) => merge::run(args, output),
         Command::Fuzz(args) => fuzz::run(args, output),
-        Command::Gate(args) => gate::run(args, output),
     }?;
     Ok(if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
