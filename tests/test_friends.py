@@ -10,6 +10,7 @@ import sys
 import pytest
 from actor import REPORT, write_actor
 from harness import EXAMPLES, MODEL, PATIENCE, RELAY, TARGET, until
+from internet import AT_HOME
 from world import all_at_once, check, flow
 
 FETCH = """
@@ -221,7 +222,7 @@ def a_false_router_s_xml_takes_none_of_a_peer_s_memory(world):
     router = subprocess.Popen([*stranger.prefix, sys.executable, "-c", FALSE_ROUTER, stranger.public_ip], stdout=subprocess.PIPE)
     world.internet.processes.append(router)
     assert router.stdout.readline()
-    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001")
+    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001 --port-mapping")
     founder.latest("listening")
     assert peak_mb(founder) < 200
 
@@ -290,7 +291,7 @@ def a_router_that_falls_silent_does_not_hold_up_a_peer_s_start(world):
     ada, stranger = world.internet.neighbours(2)
     ada.ip(f"route add default via {stranger.public_ip}")
     router = start_script(world, stranger, SILENT_ROUTER, stranger.public_ip)
-    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001")
+    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001 --port-mapping")
     assert router.stdout.readline()
     # It has 2 s, and the rest is for a busy machine.
     until(lambda: founder.events("listening"), within=10)
@@ -322,10 +323,10 @@ table inet filter {
 """
 
 
-def a_home_router_is_asked_for_a_port_which_is_closed_again(world, protocol, settings):
+def home_whose_router_forwards(world, settings):
     if not MINIUPNPD:
         pytest.skip("miniupnpd is not installed")
-    server, machine = world.internet.server(), world.internet.home(is_punchable=False)
+    machine = world.internet.home(is_punchable=False)
     router, config = machine.router, world.folder / "miniupnpd.conf"
     router.ip("address del 192.168.0.1/32 dev home", "address add 192.168.0.1/24 dev home")
     router.run("nft", "-f", "-", input=FORWARDING)
@@ -333,7 +334,36 @@ def a_home_router_is_asked_for_a_port_which_is_closed_again(world, protocol, set
     daemon = subprocess.Popen([*router.prefix, MINIUPNPD, "-d", "-f", config, "-P", world.folder / "pid"], stderr=subprocess.DEVNULL)
     world.internet.processes.append(daemon)
     until(lambda: re.search(":1900|:5351", router.run("ss", "-uln")))
+    return machine, router
 
+
+def no_port_is_forwarded_unless_its_owner_has_asked(world):
+    machine, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+    server, key = world.internet.server(), world.folder / "key"
+    address = world.type(server, "serve --model seeded:4 --span 0 --listen 0.0.0.0:4001").latest("listening")["address"]
+    public = world.type(server, f"serve --join {address} --span 0 --invite").latest("invitation")["invitation"]
+    world.type(machine, f"key {key}").child.wait(PATIENCE)
+    forwarded = lambda: re.findall(r"dport (\d+)", router.run("nft", "list chain inet filter prerouting_miniupnpd"))
+    for command in [
+        f"serve --model seeded:4 --span 0 --listen {AT_HOME}:4001",
+        "serve --model seeded:4 --span 0 --listen 0.0.0.0:4002",
+        f"serve --model seeded:4 --span 0 --listen 0.0.0.0:4003 --swarm-key {key}",
+        f"serve --model seeded:4 --span 0 --listen {AT_HOME}:4004 --invite",
+        f"serve --join {AT_HOME}:4001 --span 0 --listen 0.0.0.0:4005 --invite",
+        f"serve {public} --span 0",
+        f"gateway --join {AT_HOME}:4001 --listen 0.0.0.0:4006",
+        "up --model seeded:4 --peers 1 --listen 0.0.0.0:4007",
+    ]:
+        world.type(machine, command).latest("listening" if command.startswith("serve") else "ready")
+        assert not forwarded(), command
+    world.type(machine, f"serve --model seeded:4 --span 0 --listen {AT_HOME}:4008 --port-mapping").latest("listening")
+    assert set(forwarded()) == {"4008"}
+    in_vain = world.type(machine, "serve --model seeded:4 --span 0 --port-mapping")
+    until(lambda: "no port is forwarded" in in_vain.said())
+
+
+def a_home_router_is_asked_for_a_port_which_is_closed_again(world, protocol, settings):
+    server, (machine, router) = world.internet.server(), home_whose_router_forwards(world, settings)
     invitation = world.type(server, "serve --model seeded:8 --span 0 --invite").latest("invitation")["invitation"]
     peer = world.type(machine, f"serve {invitation}")
     assert peer.latest("listening")["address"].startswith(f"/ip4/{machine.public_ip}/")
@@ -368,7 +398,7 @@ def a_public_founder_follows_the_router_that_forwards_its_port(world, settings):
         return daemon
 
     daemon, later = connect(CLAIMED), CLAIMED + "0"
-    founder = world.serve(machine, f"--model {MODEL} --blocks 0..4 --listen 0.0.0.0:4001")
+    founder = world.serve(machine, f"--model {MODEL} --blocks 0..4 --listen 0.0.0.0:4001 --port-mapping")
     world.flags = f"--join {founder.latest('listening')['address']}"
     other = world.serve(member, "--blocks 4..8 --listen 0.0.0.0:4001")
     world.flags = f"--join {other.latest('listening')['address']}"
@@ -413,6 +443,7 @@ STORIES = [
     a_peer_answers_only_its_neighbours_only_by_multicast_and_only_four_times_a_second,
     a_router_that_falls_silent_does_not_hold_up_a_peer_s_start,
     a_node_on_loopback_sends_nothing_to_its_network,
+    no_port_is_forwarded_unless_its_owner_has_asked,
     by_upnp,
     by_nat_pmp,
     by_upnp_to_a_new_address,

@@ -121,7 +121,7 @@ impl RelayedPeer {
         } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() {
             tracing::warn!(
                 "nobody can reach this peer: it cannot be dialed, and no peer that can has room to relay for it. \
-                 It keeps looking; or forward a port on your router and give it to --listen"
+                 It keeps looking; give --port-mapping, or forward a port on your router and give it to --listen"
             );
         }
         let reservation = self.reservation.as_mut()?;

@@ -13,7 +13,10 @@ pub struct Lan {
     /// Do not tell the local network of this node, as --listen and an invitation otherwise do
     #[arg(long, env = "RELAY_NO_MDNS", value_parser = BoolishValueParser::new())]
     pub no_mdns: bool,
-    /// Do not ask the router to forward the port (UPnP, NAT-PMP), as --listen and an invitation otherwise do
+    /// Ask the router to forward the port (UPnP, NAT-PMP). If the swarm has no key, that lets the whole internet in
+    #[arg(long, env = "RELAY_PORT_MAPPING", value_parser = BoolishValueParser::new())]
+    pub port_mapping: bool,
+    /// Never ask the router for that, as making or taking a private swarm's invitation otherwise does
     #[arg(long, env = "RELAY_NO_PORT_MAPPING", value_parser = BoolishValueParser::new())]
     pub no_port_mapping: bool,
 }

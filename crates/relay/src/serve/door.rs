@@ -6,7 +6,6 @@ use std::path::Path;
 
 use relay_net::{NodeOptions, Peer, PeerOptions};
 
-use crate::lan::Lan;
 use crate::lan::mdns::Beacon;
 use crate::lan::port_mapping::Mapping;
 use crate::output::{Event, Output};
@@ -21,16 +20,22 @@ pub struct Door {
     _beacon: Option<Beacon>,
 }
 
+/// What the peer's owner has asked of the local network.
+pub struct Wishes {
+    pub port_mapping: bool,
+    pub mdns: bool,
+}
+
 impl Door {
     /// Before the peer starts, so that it finds its port open when it asks whether it can be dialed.
-    pub async fn open(options: &mut PeerOptions, lan: &Lan, output: Output) -> Door {
+    pub async fn open(options: &mut PeerOptions, wishes: Wishes, output: Output) -> Door {
         // The router is told the port, so it is chosen now. If it cannot be had, the peer's start says so.
         let free = TcpListener::bind(options.listen).and_then(|listener| listener.local_addr());
         let Some(socket) = free.ok().filter(|socket| !socket.ip().is_loopback()) else {
             return Door::default();
         };
         options.listen = socket;
-        let is_wanted = !lan.no_port_mapping && options.announce.is_none_or(|at| at.port() == 0);
+        let is_wanted = wishes.port_mapping && options.announce.is_none_or(|at| at.port() == 0);
         let mapping = if is_wanted { Mapping::request(socket).await } else { None };
         // Others ask the swarm where they can be dialed. A founder has only the router's word.
         let follows_router = options.node.is_founder() || options.announce.is_some();
@@ -45,10 +50,14 @@ impl Door {
             }
             options.likely_addresses.extend(mapping.outside());
         }
-        let beacon = (!lan.no_mdns).then(|| Beacon::start(&options.node, socket)).transpose();
+        let beacon = wishes.mdns.then(|| Beacon::start(&options.node, socket)).transpose();
         let beacon =
             beacon.inspect_err(|error| output.warn(format_args!("cannot be found by --nearby: {error}")));
         Door { mapping, follows_router, _beacon: beacon.ok().flatten() }
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.mapping.is_some()
     }
 
     /// Never ends. `mover` is the [peer's](Peer::mover).
@@ -81,9 +90,11 @@ pub fn invite(invitation: &Invitation, key_file: Option<&Path>, output: Output) 
     output.event(&Event::Invitation { invitation: invitation.to_string() })?;
     output.text(format_args!("\n  {invitation}\n\n"))?;
     output.note("With this INVITATION a friend can run any of these, and so can you:");
-    output.note("  relay serve INVITATION --name NAME   # lend a machine");
-    output.note("  relay chat INVITATION                # talk to the model");
-    output.note("  relay gateway INVITATION             # serve the API and the dashboard");
+    // Other users can read a command's arguments, but not its variables.
+    let join = if cfg!(windows) { "$env:RELAY_JOIN='INVITATION';" } else { "RELAY_JOIN=INVITATION" };
+    output.note(format_args!("  {join} relay serve --name NAME   # lend a machine"));
+    output.note(format_args!("  {join} relay chat                # talk to the model"));
+    output.note(format_args!("  {join} relay gateway             # serve the API and the dashboard"));
     if invitation.key().is_some() {
         output.note("It is a secret: whoever has it can use the swarm, and read what passes their machine.");
     } else {
@@ -105,8 +116,8 @@ pub fn tell_reach(peer: &Peer, was_dialed: bool, output: Output) {
         _ if socket.ip().is_loopback() || peer.join_address() != peer.address() => {}
         _ if was_dialed => output.note(format_args!("others can dial this machine directly, at {socket}")),
         SocketAddr::V4(local) if local.ip().is_private() => output.note(format_args!(
-            "only this network can dial {socket}; for friends elsewhere, forward that port on your router, \
-             and give its outside address to --announce"
+            "only this network can dial {socket}; for friends elsewhere, give --port-mapping, or forward that \
+             port on your router and give its outside address to --announce"
         )),
         _ => output.note(format_args!("others are told to dial {socket}, which nobody has tried yet")),
     }

@@ -25,7 +25,7 @@ use relay_protocol::{Cost, Holding, PeerEvent, Span};
 use self::budget::Budget;
 pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
 use self::contribution::Contribution;
-use self::door::Door;
+use self::door::{Door, Wishes};
 use self::home::Home;
 use self::offer::Offer;
 use self::relayed::Relayed;
@@ -134,9 +134,17 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
     let offer = Offer::of(&options);
-    let is_public = (listen.is_some() || swarm.is_invited()) && !args.die_with_parent;
-    let mut door =
-        if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
+    let mut door = Door::default();
+    if !args.die_with_parent {
+        let wishes = args.wishes(&swarm, listen);
+        door = Door::open(&mut options, wishes, output).await;
+        if args.lan.port_mapping && !door.is_forwarded() {
+            output.warn(
+                "no port is forwarded: --port-mapping needs a --listen beyond loopback and a router that agrees, \
+                 and gives way to --announce and --no-port-mapping",
+            );
+        }
+    }
     let holds_blocks = budget::length(options.holding) > 0;
     let is_probed = options.announce.is_none() && !node.is_founder();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
@@ -157,7 +165,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         door::invite(invitation, key_file.as_deref(), output)?;
     } else if swarm.is_invited() {
         output.note(format_args!(
-            "In a swarm that runs {model}. To use it, give the same invitation to `relay chat`."
+            "In a swarm that runs {model}. To use it, run `relay chat` with the same invitation in RELAY_JOIN."
         ));
     } else {
         let key = if node.key.is_some() { " --swarm-key FILE" } else { "" };
@@ -267,6 +275,18 @@ impl Args {
             && let Err(error) = system::lower_priority()
         {
             output.warn(format_args!("cannot lower this peer's priority: {error}"));
+        }
+    }
+
+    /// An invitation is for friends elsewhere, and its key keeps all others out. `--listen` alone asks for no more than
+    /// this machine's own networks, and with one address for no more than that one's.
+    fn wishes(&self, swarm: &Swarm, listen: Option<SocketAddr>) -> Wishes {
+        let is_for_friends = swarm.key.is_some()
+            && (swarm.is_invited() || self.invite)
+            && listen.is_none_or(|socket| socket.ip().is_unspecified());
+        Wishes {
+            port_mapping: (self.lan.port_mapping || is_for_friends) && !self.lan.no_port_mapping,
+            mdns: (listen.is_some() || swarm.is_invited()) && !self.lan.no_mdns,
         }
     }
 

@@ -31,7 +31,7 @@ impl Relayed {
             Some(_) => output.note(format_args!("now reached through {name}")),
             None => output.note(format_args!(
                 "this machine cannot be dialed, so it is reached through {name}; to spare that peer, \
-                 forward a port on your router and give it to --listen"
+                 give --port-mapping, or forward a port on your router and give it to --listen"
             )),
         }
         Ok(())
