@@ -1,4 +1,4 @@
-# docker build -t relay . && docker run -p 4001:4001 -v relay:/data relay serve INVITATION
+# docker build -t relay . && RELAY_JOIN=INVITATION docker run -e RELAY_JOIN -p 4001:4001 -v relay:/data relay serve
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .

@@ -42,7 +42,7 @@ pub struct Http {
     /// Where to serve the API and the dashboard [default: 127.0.0.1:8080, or a free port if that is taken]
     #[arg(long, env = "RELAY_HTTP", value_name = "HOST:PORT", value_parser = flags::socket)]
     http: Option<SocketAddr>,
-    /// Answer only callers who send this key. May repeat; different keys never share KV cache
+    /// Answer only callers who send this key. May repeat; different keys never share KV cache. It is safer in the variable, which other users cannot read
     #[arg(long, env = "RELAY_API_KEY", value_name = "KEY", hide_env_values = true, value_delimiter = ',')]
     #[arg(value_parser = NonEmptyStringValueParser::new())]
     api_key: Vec<String>,
@@ -127,7 +127,8 @@ impl Http {
         let listener = listener
             .with_context(|| format!("cannot serve HTTP on {address}; choose another with --http"))?;
         if !address.ip().is_loopback() && self.api_key.is_empty() {
-            output.warn(format_args!("anyone who can reach {address} may use it; consider --api-key"));
+            output
+                .warn(format_args!("anyone who can reach {address} may use it; put a key in RELAY_API_KEY"));
         }
         let url = format!("http://{}", listener.local_addr()?);
         Ok((listener, url))

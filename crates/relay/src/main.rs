@@ -1,5 +1,6 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod arguments;
 mod chat;
 mod completions;
 mod device;
@@ -102,8 +103,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(unix)]
+    if let Err(error) = arguments::hide_secrets() {
+        eprintln!(
+            "warning: other users can read a secret among these arguments, since hiding it failed: {error}"
+        );
+    }
     let Cli { command, output, log, threads } =
-        Cli::try_parse().unwrap_or_else(|it| failure::exit_with_usage(it));
+        Cli::try_parse_from(arguments::as_typed()).unwrap_or_else(|it| failure::exit_with_usage(it));
     if let Command::Serve(args) = &command {
         args.set_priority(output);
     }

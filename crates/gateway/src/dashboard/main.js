@@ -60,10 +60,11 @@ function draw() {
 }
 
 function drawInvitation({ address, is_local, needs_key }) {
-  const flags = needs_key ? "INVITATION" : `--join ${address}`;
+  // Other users can read a command's arguments, but not its variables.
+  const joining = (command) => (needs_key ? `RELAY_JOIN=INVITATION ${command}` : `${command} --join ${address}`);
   $("#private").hidden = !needs_key;
-  write($("#serve"), `relay serve --name NAME ${flags}`);
-  write($("#chat"), `relay chat ${flags}`);
+  write($("#serve"), joining("relay serve --name NAME"));
+  write($("#chat"), joining("relay chat"));
   write($("#api"), new URL("v1", location.href));
   $("#local").hidden = !is_local;
 }

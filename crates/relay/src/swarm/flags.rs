@@ -20,7 +20,7 @@ pub const WAYS_IN: [&str; 2] = ["invitation", "nearby"];
 /// For a command whose only argument is an invitation.
 #[derive(clap::Args)]
 pub struct Invited {
-    /// What `relay serve --invite` printed: the swarm's addresses, model and key
+    /// What `relay serve --invite` printed: the swarm's addresses, model and key. It is safer in RELAY_JOIN, which other users cannot read
     invitation: Option<String>,
     #[command(flatten)]
     flags: SwarmFlags,

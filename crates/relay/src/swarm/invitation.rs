@@ -3,15 +3,16 @@
 //! It is `relay1`, and then in base 32 its contents and four bytes of their hash. Letters and digits alone survive
 //! a chat's formatting, and a double click selects them all.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
-use std::{env, fmt};
 
 use data_encoding::BASE32_NOPAD;
 use relay_net::{JoinAddress, JoinTarget, NodeOptions, SwarmKey};
 use relay_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::arguments;
 use crate::failure::BadInput;
 
 const PREFIX: &str = "relay";
@@ -52,11 +53,16 @@ impl Invitation {
         text.trim_start().starts_with(PREFIX) && !text.contains(['/', ':'])
     }
 
+    /// Whether one begins anywhere in `text`, even if line breaks have cut it up.
+    pub fn is_in(text: &str) -> bool {
+        words(&text.replace(char::is_whitespace, "")).chain(words(text)).any(has_beginning)
+    }
+
     /// `text` without any invitation, for errors that repeat what the user typed. One that a line break has cut in
     /// two becomes two arguments, so if there is one among those, all that could be a piece of it goes too.
     pub fn blank_out(text: &str) -> String {
-        let is_typed = || env::args_os().any(|it| words(&it.to_string_lossy()).any(has_beginning));
-        let is_secret = |word: &str| has_beginning(word) || is_piece(word) && is_typed();
+        let is_typed = arguments::as_typed().iter().any(|it| Invitation::is_in(&it.to_string_lossy()));
+        let is_secret = |word: &str| has_beginning(word) || is_piece(word) && is_typed;
         let blanked = |part: &str| {
             let word = part.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
             if is_secret(word) { format!("INVITATION{}", &part[word.len()..]) } else { part.to_owned() }

@@ -21,6 +21,8 @@ const MOST_ADDED: usize = 16;
 pub struct Peers {
     most: usize,
     serve_args: Vec<String>,
+    /// It is no argument, since a URL may hold a password.
+    model: String,
     output: Output,
     /// Each with its name, once it has said it.
     running: Vec<(Child, Option<NodeId>)>,
@@ -36,7 +38,6 @@ impl Peers {
         let Capacity { cache_positions, step_ms, position_ms } = args.capacity;
         let mut serve_args = vec![
             format!("--join={join}"),
-            format!("--model={}", args.model),
             format!("--listen={}", SocketAddr::new(args.listen.ip(), 0)),
             format!("--span={span}"),
             format!("--device={}", args.device.device),
@@ -48,7 +49,8 @@ impl Peers {
         serve_args.extend(cache_positions.map(|positions| format!("--cache-positions={positions}")));
         serve_args
             .extend(args.private.swarm_key.iter().map(|file| format!("--swarm-key={}", file.display())));
-        Peers { most: usize::from(args.peers) + MOST_ADDED, serve_args, output, running: Vec::new() }
+        let (most, model) = (usize::from(args.peers) + MOST_ADDED, args.model.to_string());
+        Peers { most, serve_args, model, output, running: Vec::new() }
     }
 
     /// Starts a peer, and waits until it listens.
@@ -62,7 +64,7 @@ impl Peers {
         ensure!(alive < self.most, "{alive} peers run already; kill one, or start again with more --peers");
         let mut command = Command::new(env::current_exe()?);
         command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
-        command.arg(format!("--name=peer-{}", self.running.len() + 1));
+        command.arg(format!("--name=peer-{}", self.running.len() + 1)).env("RELAY_MODEL", &self.model);
         // These would give all peers one identity, one span or one port.
         for name in ["RELAY_DATA", "RELAY_BLOCKS", "RELAY_ANNOUNCE", "RELAY_METRICS"] {
             command.env_remove(name);

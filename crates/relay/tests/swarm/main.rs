@@ -16,6 +16,7 @@ mod prefill;
 mod private;
 mod restarts;
 mod saving;
+mod secrets;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

@@ -111,6 +111,7 @@ impl State {
         match request
             .path
             .strip_prefix("/owner/model/resolve/main/")
+            .and_then(|rest| rest.split('?').next())
             .filter(|name| self.dir.join(name).exists())
         {
             Some(name) => {
