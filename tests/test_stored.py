@@ -1,10 +1,19 @@
 """A response that is said to be stored is on the disk."""
 
+import itertools
 import json
+import os
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import openai
 import pytest
-from harness import ENVIRONMENT, MODEL
+from harness import ENVIRONMENT, MODEL, Swarm, until
+
+QUICK = "hashed:1"
 
 
 @pytest.fixture
@@ -54,3 +63,133 @@ def test_a_response_that_cannot_be_stored_is_never_said_to_be(folder, swarm):
         assert response.store is False and "cannot be stored" in response.store_error
     folder.unlink()
     assert gateway.openai.responses.retrieve(create(gateway, store=True).id).store
+
+
+def text(seed, letters=3000):
+    return random.Random(seed).randbytes(letters // 2).hex()
+
+
+def say(gateway, input, previous=None, **fields):
+    return gateway.openai.responses.create(
+        model=QUICK, input=input, previous_response_id=previous and previous.id, max_output_tokens=2, temperature=0, **fields
+    )
+
+
+def conversation_of(gateway, response):
+    """A digest that depends on each of its letters."""
+    assert gateway.openai.responses.retrieve(response.id) == response
+    return say(gateway, "Go on", response, store=False).digest
+
+
+def on_disk(folder):
+    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+
+
+@pytest.fixture
+def quick(folder):
+    """A swarm for long conversations."""
+    with Swarm(QUICK) as swarm:
+        swarm.serve("0..1", "--cache-positions 1000000")
+        yield swarm
+
+
+@pytest.mark.parametrize("way", ["by id", "by references", "sent again"])
+def test_ten_times_the_turns_take_about_ten_times_the_disk_and_the_last_outlasts_the_others(folder, quick, way):
+    gateway, responses, items, sizes = quick.gateway(), [None], [], []
+    for turn in range(60):
+        items.append({"role": "user", "content": text(turn)})
+        responses.append(say(gateway, items[-1:], responses[-1]) if way == "by id" else say(gateway, items))
+        items += [item.to_dict() if way == "sent again" else {"id": item.id} for item in responses[-1].output]
+        sizes.append(on_disk(folder))
+    assert sizes[59] < 15 * sizes[5]
+
+    whole = say(gateway, [*items, {"role": "user", "content": "Go on"}], store=False).digest
+    for response in responses[1:-1]:
+        gateway.openai.responses.delete(response.id)
+    gateway.kill()
+    gateway = quick.gateway()
+    assert conversation_of(gateway, responses[-1]) == whole
+    gateway.openai.responses.delete(responses[-1].id)
+    assert on_disk(folder) == 0
+
+
+def test_a_caller_who_has_filled_their_room_shuts_no_other_out(folder, quick):
+    first = quick.gateway()
+    say(first, "Hello")
+    first.kill()
+    os.truncate(next(folder.iterdir()), 1 << 30)
+    gateway = quick.gateway()
+    assert "1024 MiB; delete some" in say(gateway, "Hello").store_error
+    gateway.openai.api_key = "another"
+    assert say(gateway, "Go on", say(gateway, text(0, 50_000))).store
+
+
+def test_gateways_that_are_killed_while_they_store_and_delete_lose_nothing_and_leave_nothing(folder, quick):
+    kept, seeds = {}, itertools.count()
+
+    def converse(gateway, own):
+        """Goes on from any of its `own` responses, and deletes some."""
+        with suppress(openai.APIConnectionError):
+            for seed in seeds:
+                previous = random.Random(seed).choice([None, *own])
+                item = {"role": "user", "content": text(seed, 6000)}
+                own.append(response := say(gateway, [item], previous, store=True))
+                before = kept[previous.id][1] if previous else []
+                kept[response.id] = response, [*before, item, *(it.to_dict() for it in response.output)]
+                if previous and seed % 2:
+                    own.remove(kept.pop(previous.id)[0])
+                    gateway.openai.responses.delete(previous.id)
+
+    callers = [[] for _ in range(4)]
+    for round in range(1, 9):
+        gateways = [quick.gateway(), quick.gateway()]
+        with ThreadPoolExecutor(4) as pool:
+            ends = pool.map(converse, gateways * 2, callers)
+            try:
+                until(lambda: len(kept) >= 8 * round)
+            finally:
+                [gateway.kill() for gateway in gateways]
+            list(ends)
+
+    gateway = quick.gateway()
+    for response, items in kept.values():
+        whole = say(gateway, [*items, {"role": "user", "content": "Go on"}], store=False)
+        assert conversation_of(gateway, response) == whole.digest
+    for file in list(folder.glob("*.jsonl")):
+        gateway.openai.responses.delete(f"resp_{file.stem[33:]}")
+    assert list(folder.glob("*.chunks/*")) == []
+
+
+@pytest.fixture
+def small_disk(quick, tmp_path, monkeypatch):
+    """The folder for responses, on a file system of 1 MB."""
+    script = 'mount -t tmpfs -o size=1m none "$0" && echo && exec cat'
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script, tmp_path], **pipes) as keeper:
+        if not keeper.stdout.readline():
+            pytest.skip(f"no mount namespaces: {keeper.stderr.read().decode()}")
+        disk = Path(f"/proc/{keeper.pid}/root{tmp_path}")
+        monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(disk))
+        yield disk / "relay" / "responses"
+
+
+def fill(folder, but):
+    filler = folder.with_name("filler")
+    with suppress(OSError):
+        filler.write_bytes(bytes(1 << 20))
+    os.truncate(filler, filler.stat().st_size - but)
+    return filler
+
+
+def test_a_full_disk_loses_nothing_and_deleting_makes_room_on_it(quick, small_disk):
+    gateway = quick.gateway()
+    first = say(gateway, text(1, 20_000))
+    second, other = say(gateway, text(2, 20_000), first), say(gateway, text(3, 100_000))
+    whole, before = conversation_of(gateway, second), on_disk(small_disk)
+    for room in [24_576, 12_288, 0]:
+        fill(small_disk, but=room)
+        assert "No space left" in say(gateway, text(4, 40_000), second).store_error
+        assert on_disk(small_disk) == before
+    for response in [first, other]:
+        gateway.openai.responses.delete(response.id)
+    assert conversation_of(gateway, second) == whole and say(gateway, text(4, 40_000), second).store

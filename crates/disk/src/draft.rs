@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use crate::Readers;
 use crate::folder::sync_parent;
@@ -46,6 +47,18 @@ impl Draft {
         Ok(draft)
     }
 
+    /// Gives it another place on the same file system. Until it is finished, it stays where it is.
+    pub fn bound_for(mut self, place: PathBuf) -> Draft {
+        self.place = place;
+        self
+    }
+
+    /// Gives a draft that has been written another date, where the file system allows that.
+    pub fn dated(self, modified: SystemTime) -> Draft {
+        let _ = self.file.set_modified(modified);
+        self
+    }
+
     /// Finishes as [`create`](crate::create) does.
     pub fn create(self) -> io::Result<()> {
         self.file.sync_all()?;
@@ -73,9 +86,14 @@ impl Draft {
 
     /// Finishes as [`replace`](crate::replace) does.
     pub fn replace(self) -> io::Result<()> {
-        self.file.sync_all()?;
-        fs::rename(&self.path, &self.place)?;
+        self.rename()?;
         sync_parent(&self.place)
+    }
+
+    /// The name lasts only once the folder is synced.
+    pub(crate) fn rename(&self) -> io::Result<()> {
+        self.file.sync_all()?;
+        fs::rename(&self.path, &self.place)
     }
 }
 

@@ -21,7 +21,11 @@ pub fn create_folder(path: &Path, readers: Readers) -> io::Result<()> {
 
 pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    match sync(parent.unwrap_or(Path::new("."))) {
+    sync_names(parent.unwrap_or(Path::new(".")))
+}
+
+pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {
+    match sync(folder) {
         // Some network file systems cannot sync a folder. Their server has the name by the time that it is given.
         Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
         result => result,

@@ -47,6 +47,18 @@ pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     Draft::of(path, bytes, readers)?.replace()
 }
 
+/// As [`replace`] for each of these names in `folder`, which is synced once, even if there are none.
+pub fn replace_many<'a>(
+    folder: &Path,
+    files: impl IntoIterator<Item = (String, &'a [u8])>,
+    readers: Readers,
+) -> io::Result<()> {
+    files
+        .into_iter()
+        .try_for_each(|(name, bytes)| Draft::of(&folder.join(name), bytes, readers)?.rename())?;
+    folder::sync_names(folder)
+}
+
 /// As [`replace`], but a file that holds `bytes` already is kept, so that a full disk is no error then.
 pub fn update(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     if !holds(path, bytes) {

@@ -1,38 +1,41 @@
 //! Finished responses, kept on disk so that later requests can refer to them. Each API key has its own.
 //!
-//! A response is one file, named by its owner and its id, and rests on no other. It has three lines of JSON: its output, the whole
-//! conversation before that, and its body. Nothing but their ages and the sum of their sizes is in memory, so gateways can share a folder.
-//! Every method waits for the disk.
+//! A response is stored with its whole conversation, and rests on no other response. What one key's responses have in common is on
+//! the disk once, in [`chunks`]. Nothing but their ages and the sum of their sizes is in memory. Every method waits for the disk.
 
-use std::collections::HashMap;
+mod chunks;
+mod folder;
+mod quota;
+mod record;
+#[cfg(test)]
+mod sharing_tests;
+mod tidy;
+
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use axum::http::StatusCode;
-use relay_disk::Readers;
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
+use self::chunks::CHUNK_BYTES;
+use self::folder::{Folder, Key};
+use self::quota::Quota;
+use self::record::{Part, Record, is_missing};
 use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::lanes::MOST_BODY_BYTES;
-use crate::response_ages::{Ages, Uptime};
 
-/// As with OpenAI. Before that, only its owner removes a response.
-const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-/// For each of the gateway's keys. If it has none, anybody can make up more, and this is for all together.
+/// For each key. [`Quota::take`] bounds the sum where anybody can make up more.
 const MOST_BYTES: u64 = 1 << 30;
-/// What each response counts for at least. That bounds their number.
+/// What each response counts for at least, besides its chunks. That bounds their number.
 const LEAST_BYTES: u64 = 8 << 10;
-/// How often old responses are removed. A draft of this age was left by a crash.
-const TIDY_EVERY: Duration = Duration::from_secs(3600);
-/// The ages are saved at each tidying, and a gateway may be killed at any time. So until that is an hour, it rests only for a
-/// quarter of the time that it has run, but for this long at least.
-const SHORTEST_REST: Duration = Duration::from_secs(1);
 /// A store that seems full is counted again, since others may have deleted files, but no more often than this.
 const RECOUNT_AFTER: Duration = Duration::from_secs(10);
 
@@ -49,83 +52,65 @@ impl Owner {
 
 #[derive(Clone)]
 pub struct ResponseStore {
-    folder: Option<PathBuf>,
+    folder: Option<Arc<Folder>>,
     ages_file: Option<PathBuf>,
     has_keys: bool,
     most_bytes: u64,
-    usage: Arc<Mutex<Usage>>,
+    /// `None` if the folder is to be counted.
+    usage: Arc<Mutex<Option<Usage>>>,
+    /// Those who may have spare chunks.
+    unswept: Arc<Mutex<HashSet<Owner>>>,
+    sweep_is_due: Arc<Notify>,
 }
 
-#[derive(Default)]
 struct Usage {
-    /// By [account](ResponseStore::account).
-    bytes: HashMap<Option<Owner>, u64>,
-    counted: Option<Instant>,
+    quota: Quota,
+    counted: Instant,
 }
 
 impl ResponseStore {
     pub fn new(folder: Option<PathBuf>, has_keys: bool) -> ResponseStore {
-        let ages_file = folder.as_ref().map(|folder| folder.with_extension("ages"));
-        ResponseStore { folder, ages_file, has_keys, most_bytes: MOST_BYTES, usage: Arc::default() }
-    }
-
-    /// Removes a response once it has had its time both by its [proven age](Ages) and by the date.
-    pub async fn keep_tidy(self, date: impl Fn() -> SystemTime) {
-        let Some(mut ages) = self.ages_file.clone().map(Ages::new) else { return };
-        let started = tokio::time::Instant::now();
-        loop {
-            let (store, now) = (self.clone(), date());
-            let tidying = tokio::task::spawn_blocking(move || {
-                if let Ok(names) = store.names() {
-                    ages.update(names, Uptime::now());
-                }
-                store.tidy(&mut store.lock(), now, |name| ages.at_least(name));
-                ages
-            });
-            let Ok(updated) = tidying.await else { return };
-            ages = updated;
-            tokio::time::sleep((started.elapsed() / 4).clamp(SHORTEST_REST, TIDY_EVERY)).await;
+        ResponseStore {
+            ages_file: folder.as_ref().map(|folder| folder.with_extension("ages")),
+            folder: folder.map(Folder::new).map(Arc::new),
+            has_keys,
+            most_bytes: MOST_BYTES,
+            usage: Arc::default(),
+            unswept: Arc::default(),
+            sweep_is_due: Arc::default(),
         }
-    }
-
-    /// Those of the responses' files.
-    fn names(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.folder.as_ref().ok_or(ErrorKind::NotFound)?)?;
-        let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
-        Ok(names.filter(|name| owner_of(name.as_ref()).is_some()).collect())
     }
 
     /// The response is on the disk when this returns. After an error, all is as it was.
     pub fn insert(&self, owner: Owner, id: u64, input: &str, body: &Value) -> Result<(), ApiError> {
         let folder = self.folder.as_ref().ok_or_else(|| not_stored("the gateway has no folder for it"))?;
-        let text = format!("{}\n{input}\n{body}\n", body["output"]);
-        self.take_room(owner, text.len() as u64)?;
-        let saved = relay_disk::create_folder(folder, Readers::Owner).and_then(|()| {
-            relay_disk::create(&folder.join(file_name(owner, id)), text.as_bytes(), Readers::Owner)
-        });
-        saved.map_err(|error| {
-            self.give_room(owner, text.len() as u64);
-            tracing::warn!(folder = %folder.display(), %error, "cannot store a response");
-            not_stored(error)
-        })
+        let (output, body) = (body["output"].to_string(), body.to_string());
+        let attempt = || self.create(folder, Key { owner, id }, [&output, input, &body]);
+        match attempt() {
+            // Whoever was told to delete some has their room at once.
+            Err(error) if error.kind() == ErrorKind::QuotaExceeded && self.unswept().remove(&owner) => {
+                self.sweep([owner].into());
+                attempt()
+            }
+            saved => saved,
+        }
+        .map_err(not_stored)
     }
 
     /// The response as it was sent.
     pub fn body(&self, owner: Owner, id: &str, charge: &Charge) -> Result<Vec<u8>, ApiError> {
-        let mut file = self.open(owner, id)?.ok_or_else(not_found)?;
-        charge.add(file.get_ref().metadata().map_err(unreadable)?.len() as usize)?;
-        file.skip_until(b'\n').and_then(|_| file.skip_until(b'\n')).map_err(unreadable)?;
-        line(&mut file, usize::MAX)
+        self.read(owner, id, Part::Body, Some(charge))?.ok_or_else(not_found)
     }
 
     pub fn remove(&self, owner: Owner, id: &str) -> Result<(), ApiError> {
         // An item's id leads to its response's file too.
-        let path = self.path(owner, id).filter(|_| id.starts_with("resp_")).ok_or_else(not_found)?;
-        match fs::metadata(&path).and_then(|file| relay_disk::remove(&path).map(|()| file.len())) {
-            Ok(bytes) => self.give_room(owner, bytes),
+        let (folder, key) = self.find(owner, id).filter(|_| id.starts_with("resp_")).ok_or_else(not_found)?;
+        match fs::metadata(folder.file(key)).and_then(|file| folder.remove(key).map(|()| file.len())) {
+            Ok(bytes) => self.give_room(owner, bytes.max(LEAST_BYTES)),
             Err(error) if is_missing(&error) => return Err(not_found()),
             Err(error) => return Err(failed(format_args!("the response cannot be deleted: {error}"))),
         }
+        self.sweep_soon(owner);
         Ok(())
     }
 
@@ -140,12 +125,10 @@ impl ResponseStore {
         };
         let (mut items, mut taken, mut outputs) = (Vec::new(), Taken(0), HashMap::new());
         if let Some(id) = previous {
-            let mut file = self
-                .open(owner, id)?
-                .ok_or_else(|| gone("previous_response_id", id).with_code("previous_response_not_found"))?;
-            let output = taken.items(&mut file)?;
-            items = taken.items(&mut file)?;
-            items.extend(output);
+            let not_there = || gone("previous_response_id", id).with_code("previous_response_not_found");
+            for part in [Part::Input, Part::Output] {
+                items.extend(taken.items(&self.read(owner, id, part, None)?.ok_or_else(not_there)?)?);
+            }
         }
         let given = match input {
             Value::Array(given) => given,
@@ -160,7 +143,8 @@ impl ResponseStore {
             let output = match outputs.entry(number_of(id)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    entry.insert(taken.items(&mut self.open(owner, id)?.ok_or_else(|| gone("input", id))?)?)
+                    let text = self.read(owner, id, Part::Output, None)?.ok_or_else(|| gone("input", id))?;
+                    entry.insert(taken.items(&text)?)
                 }
             };
             let found = output.iter().find(|item| item["id"] == id).ok_or_else(|| gone("input", id))?;
@@ -170,65 +154,96 @@ impl ResponseStore {
         Ok(items)
     }
 
-    fn path(&self, owner: Owner, id: &str) -> Option<PathBuf> {
-        Some(self.folder.as_ref()?.join(file_name(owner, number_of(id)?)))
+    fn find(&self, owner: Owner, id: &str) -> Option<(&Folder, Key)> {
+        Some((self.folder.as_ref()?, Key { owner, id: number_of(id)? }))
     }
 
-    fn open(&self, owner: Owner, id: &str) -> Result<Option<BufReader<File>>, ApiError> {
-        match self.path(owner, id).map(File::open).transpose() {
-            Err(error) if is_missing(&error) => Ok(None),
-            file => Ok(file.map_err(unreadable)?.map(BufReader::new)),
+    fn create(&self, folder: &Folder, key: Key, parts: [&str; 3]) -> io::Result<()> {
+        let mut taken = 0;
+        let saved = folder.create(key, parts, |file_bytes, new_chunks| {
+            let bytes = LEAST_BYTES.max(file_bytes as u64) + room_for_chunks(new_chunks);
+            self.take_room(key.owner, bytes).map(|()| taken = bytes)
+        });
+        if let Some(error) =
+            saved.as_ref().err().filter(|it| taken > 0 || it.kind() != ErrorKind::QuotaExceeded)
+        {
+            tracing::warn!(folder = %folder.path.display(), %error, "cannot store a response");
+            self.give_room(key.owner, taken);
+            // Some of its chunks may have been written.
+            self.sweep_soon(key.owner);
+        }
+        saved
+    }
+
+    fn read(
+        &self,
+        owner: Owner,
+        id: &str,
+        part: Part,
+        charge: Option<&Charge>,
+    ) -> Result<Option<Vec<u8>>, ApiError> {
+        let Some((folder, key)) = self.find(owner, id) else { return Ok(None) };
+        let Some(mut record) = Record::open(&folder.file(key)).map_err(unreadable)? else { return Ok(None) };
+        if let Some(charge) = charge {
+            charge.add(record.most_bytes(part).map_err(unreadable)?)?;
+        }
+        match record.text(part, &folder.chunks(owner)) {
+            // It was deleted while it was read.
+            Err(_) if folder.lacks(key) => Ok(None),
+            text => text.map(Some).map_err(unreadable),
         }
     }
 
-    /// Whose room a response of `owner` takes.
-    fn account(&self, owner: Owner) -> Option<Owner> {
-        self.has_keys.then_some(owner)
-    }
-
-    fn take_room(&self, owner: Owner, bytes: u64) -> Result<(), ApiError> {
-        let (mut usage, account, bytes) = (self.lock(), self.account(owner), bytes.max(LEAST_BYTES));
-        let fits = |usage: &Usage| usage.bytes.get(&account).unwrap_or(&0) + bytes <= self.most_bytes;
-        if usage.counted.is_none_or(|counted| !fits(&usage) && counted.elapsed() >= RECOUNT_AFTER) {
-            // This only counts, as nothing is old at that date.
-            self.tidy(&mut usage, SystemTime::UNIX_EPOCH, |_| Duration::ZERO);
-        }
-        if !fits(&usage) {
-            return Err(not_stored(format_args!(
-                "stored responses take their {} MiB; delete some",
-                self.most_bytes >> 20
-            )));
-        }
-        *usage.bytes.entry(account).or_default() += bytes;
-        Ok(())
+    fn take_room(&self, owner: Owner, bytes: u64) -> io::Result<()> {
+        let take = || self.with_quota(|quota| quota.take(owner, bytes));
+        let after_recount = |_| {
+            self.usage().take_if(|usage| usage.counted.elapsed() >= RECOUNT_AFTER);
+            take()
+        };
+        take().or_else(after_recount).map_err(|why| io::Error::new(ErrorKind::QuotaExceeded, why))
     }
 
     fn give_room(&self, owner: Owner, bytes: u64) {
-        if let Some(used) = self.lock().bytes.get_mut(&self.account(owner)) {
-            *used = used.saturating_sub(bytes.max(LEAST_BYTES));
+        if let Some(usage) = &mut *self.usage() {
+            usage.quota.give_back(owner, bytes);
         }
     }
 
-    /// Removes what has had its time, and counts the rest.
-    fn tidy(&self, usage: &mut Usage, now: SystemTime, proven_age: impl Fn(&str) -> Duration) {
-        *usage = Usage { bytes: HashMap::new(), counted: Some(Instant::now()) };
-        for entry in self.folder.iter().flat_map(fs::read_dir).flatten().flatten() {
-            let (path, Ok(file)) = (entry.path(), entry.metadata()) else { continue };
-            let age =
-                file.modified().ok().and_then(|saved| now.duration_since(saved).ok()).unwrap_or_default();
-            match owner_of(&path) {
-                Some(owner) if age.min(proven_age(&entry.file_name().to_string_lossy())) < KEPT_FOR => {
-                    *usage.bytes.entry(self.account(owner)).or_default() += file.len().max(LEAST_BYTES);
-                }
-                None if age < TIDY_EVERY || !relay_disk::is_draft(&path) => {}
-                _ => drop(fs::remove_file(path)),
-            }
-        }
+    fn with_quota<T>(&self, work: impl FnOnce(&mut Quota) -> T) -> T {
+        work(
+            &mut self
+                .usage()
+                .get_or_insert_with(|| Usage { quota: self.count(), counted: Instant::now() })
+                .quota,
+        )
     }
 
-    fn lock(&self) -> MutexGuard<'_, Usage> {
+    fn count(&self) -> Quota {
+        let mut quota = Quota::new(self.most_bytes, self.has_keys);
+        let Some(folder) = &self.folder else { return quota };
+        let listing = folder.list().unwrap_or_default();
+        for key in listing.responses {
+            quota
+                .add(key.owner, fs::metadata(folder.file(key)).map_or(0, |file| file.len().max(LEAST_BYTES)));
+        }
+        for owner in listing.owners_of_chunks {
+            quota
+                .add(owner, room_for_chunks(fs::read_dir(folder.chunks(owner).0).map_or(0, Iterator::count)));
+        }
+        quota
+    }
+
+    fn usage(&self) -> MutexGuard<'_, Option<Usage>> {
         self.usage.lock().expect("nothing panics with the lock")
     }
+
+    fn unswept(&self) -> MutexGuard<'_, HashSet<Owner>> {
+        self.unswept.lock().expect("nothing panics with the lock")
+    }
+}
+
+fn room_for_chunks(count: usize) -> u64 {
+    (count * CHUNK_BYTES) as u64
 }
 
 /// How many bytes one request has taken from the store.
@@ -244,33 +259,10 @@ impl Taken {
         Err(ApiError::bad_field("input", problem).with_code("context_length_exceeded"))
     }
 
-    /// The items in the file's next line.
-    fn items(&mut self, file: &mut impl BufRead) -> Result<Vec<Value>, ApiError> {
-        let text = line(file, MOST_BODY_BYTES + 1)?;
+    fn items(&mut self, text: &[u8]) -> Result<Vec<Value>, ApiError> {
         self.add(text.len())?;
-        serde_json::from_slice(&text).map_err(unreadable)
+        serde_json::from_slice(text).map_err(unreadable)
     }
-}
-
-/// The next line, or its first `most` bytes.
-fn line(file: &mut impl BufRead, most: usize) -> Result<Vec<u8>, ApiError> {
-    let mut text = Vec::new();
-    file.take(most as u64).read_until(b'\n', &mut text).map_err(unreadable)?;
-    let is_whole = text.len() == most || text.pop() == Some(b'\n');
-    if is_whole { Ok(text) } else { Err(unreadable("its file is cut short")) }
-}
-
-fn file_name(Owner(owner): Owner, id: u64) -> String {
-    format!("{owner:032x}-{id:016x}.jsonl")
-}
-
-fn owner_of(path: &Path) -> Option<Owner> {
-    let (owner, _) = path.file_name()?.to_str()?.strip_suffix(".jsonl")?.split_once('-')?;
-    u128::from_str_radix(owner, 16).ok().filter(|_| owner.len() == 32).map(Owner)
-}
-
-fn is_missing(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 fn not_stored(why: impl Display) -> ApiError {
@@ -303,8 +295,15 @@ fn number_of(id: &str) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::time::SystemTime;
+
+    use relay_disk::Readers;
+
+    use super::tidy::{KEPT_FOR, TIDY_EVERY};
     use super::*;
     use crate::budget::Budget;
+    use crate::response_ages::Ages;
 
     const ADA: Owner = Owner(7);
     const BEN: Owner = Owner(8);
@@ -358,7 +357,7 @@ mod tests {
         std::mem::forget(relay_disk::Draft::new(&folder.path().join("any"), Readers::Owner).unwrap());
         fs::write(folder.path().join("a-note.jsonl"), "").unwrap();
         let files_after = |time| {
-            store.tidy(&mut store.lock(), SystemTime::now() + time, |_| time);
+            store.tidy(SystemTime::now() + time, |_| time);
             fs::read_dir(folder.path()).unwrap().count()
         };
         assert_eq!(
@@ -459,7 +458,7 @@ mod tests {
     fn a_damaged_response_is_an_error_and_not_an_empty_conversation() {
         let folder = tempfile::tempdir().unwrap();
         let store = store(folder.path(), true);
-        fs::write(folder.path().join(file_name(ADA, 1)), "[]\n[{").unwrap();
+        fs::write(folder.path().join(Key { owner: ADA, id: 1 }.file_name()), "[]\n[{").unwrap();
         assert_eq!(read(&store, ADA, 1), Err("storage_failed"));
         assert_eq!(store.expand(ADA, Some("resp_1"), "More".into()).unwrap_err().code, "storage_failed");
     }
