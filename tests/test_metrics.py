@@ -2,7 +2,7 @@
 
 import re
 
-from harness import MODEL, scrape
+from harness import MODEL, scrape, until
 
 
 def test_peers_and_gateways_count_and_log_a_session(swarm):
@@ -35,3 +35,16 @@ def test_peers_and_gateways_count_and_log_a_session(swarm):
 
     assert re.search(f'{answer.id.removeprefix("cmpl-")}.*ended outcome="done" tokens=20', gateway.stderr())
     assert "INFO" in peers[0].stderr() and "INFO" not in peers[1].stderr()
+
+
+def test_a_peer_that_is_killed_at_work_comes_back_with_no_less_than_it_has_shown(swarm, tmp_path):
+    start = lambda: swarm.serve("0..8", f"--data {tmp_path} --step-ms 1")
+    peer, gateway = start(), swarm.gateway()
+    computed = lambda: scrape(peer.metrics)["relay_peer_block_positions_total"]
+    with gateway.post(prompt="a", max_tokens=4000, stream=True):
+        until(lambda: computed() > 100)
+        shown = computed()
+        peer.kill()
+    gateway.kill()
+    peer = start()
+    assert computed() >= shown

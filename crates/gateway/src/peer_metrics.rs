@@ -26,8 +26,7 @@ pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) {
 }
 
 async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
-    let Report { advert, tally, given_bytes, .. } =
-        peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let Report { advert, about, tally, .. } = peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let mut registry = Registry::with_prefix("relay_peer");
     let gauges: [(_, _, i64); _] = [
         ("serving", "1 while it takes sessions", (advert.state == PeerState::Serving).into()),
@@ -43,11 +42,11 @@ async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
     ];
     let counters = [
         ("batches", "Batches computed", tally.batches),
-        ("block_positions", "Positions computed, once for each block passed", tally.block_positions),
+        ("block_positions", "Positions computed, once for each block passed", about.block_positions),
         ("messages_sent", "Messages sent", tally.messages_sent),
         ("messages_received", "Messages received", tally.messages_received),
         ("connections_lost", "Dials that failed, and connections that broke", tally.connections_lost),
-        ("weights_given_bytes", "Weights sent to other nodes", given_bytes),
+        ("weights_given_bytes", "Weights sent to other nodes", about.given_bytes),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));

@@ -14,10 +14,10 @@ use relay_protocol::Contact;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::SwarmKey;
 use crate::call::Call;
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::{Opened, PROTOCOL};
+use crate::{Given, Ledger, SwarmKey};
 
 pub(crate) const ABOUT_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/about");
 
@@ -38,9 +38,9 @@ pub struct About {
     pub device: Option<String>,
     /// When it started, in milliseconds since 1970 by its own clock.
     pub started_ms: u64,
-    /// Positions computed since then, once for each block that they passed.
+    /// Positions computed, once for each block that they passed, in all the runs that its [`Ledger`] has.
     pub block_positions: u64,
-    /// Bytes of weights given to other nodes since then.
+    /// Bytes of weights given to other nodes, likewise.
     pub given_bytes: u64,
 }
 
@@ -77,11 +77,16 @@ impl About {
         }
     }
 
+    pub(crate) fn given(&self) -> Given {
+        Given { block_positions: self.block_positions, given_bytes: self.given_bytes }
+    }
+
     /// Writes itself to an asker. A connection carries one such stream, so the connection limits bound the tasks.
-    pub(crate) fn answer(&self, Opened { mut stream, lease, .. }: Opened) {
-        let json = serde_json::to_vec(self).expect("it is plain data");
+    pub(crate) fn answer(self, Opened { mut stream, lease, .. }: Opened, ledger: Ledger) {
+        let json = serde_json::to_vec(&self).expect("it is plain data");
         tokio::spawn(timeout(DIAL_TIMEOUT, async move {
             let _lease = lease;
+            ledger.save(self.given()).await;
             stream.write_all(&json).await?;
             stream.close().await
         }));

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use relay_protocol::{Advert, Computed, Contact, Input};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{About, JoinAddress};
+use crate::{About, JoinAddress, Ledger};
 
 /// Asks a [`Peer`](crate::Peer) how it is doing, from any task.
 #[derive(Clone)]
-pub struct Monitor(pub(crate) mpsc::Sender<oneshot::Sender<Report>>);
+pub struct Monitor(pub(crate) mpsc::Sender<oneshot::Sender<Report>>, pub(crate) Ledger);
 
 impl Monitor {
     /// `None` once the peer has stopped.
     pub async fn report(&self) -> Option<Report> {
         let (answer, report) = oneshot::channel();
         self.0.send(answer).await.ok()?;
-        report.await.ok()
+        let report = report.await.ok()?;
+        self.1.save(report.about.given()).await;
+        Some(report)
     }
 }
 

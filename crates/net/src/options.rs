@@ -7,7 +7,7 @@ use relay_model::Model;
 use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
 use tokio::sync::mpsc;
 
-use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, SwarmKey, Timer};
+use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Ledger, SwarmKey, Timer};
 
 /// What peers and clients both need.
 #[derive(Clone)]
@@ -126,6 +126,8 @@ pub struct PeerOptions {
     pub only_dials_out: bool,
     /// How many peers that cannot be dialed may be reached through this one, if it can.
     pub guests: usize,
+    /// What it has given in earlier runs, and where that is kept.
+    pub ledger: Ledger,
     /// Which blocks it may hold.
     pub holding: Holding,
     /// Positions of attention cache that it has room for, in each block.
@@ -151,6 +153,7 @@ impl PeerOptions {
             likely_addresses: Vec::new(),
             only_dials_out: false,
             guests: PeerOptions::GUESTS,
+            ledger: Ledger::default(),
             holding,
             cache_positions: 65_536,
             measured: Cost::default(),

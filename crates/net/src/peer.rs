@@ -120,6 +120,7 @@ impl Peer {
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         node.address_watch = watch;
+        node.ledger = options.ledger.clone();
         node.set_stride(stride);
 
         let (leave, commands) = mpsc::channel(1);
@@ -130,7 +131,8 @@ impl Peer {
             let end = run(node, edge, seeder, commands, moved, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
-        Ok(Peer { address, local_address, joined_by, leave, moves, monitor: Monitor(monitor), events })
+        let monitor = Monitor(monitor, options.ledger);
+        Ok(Peer { address, local_address, joined_by, leave, moves, monitor, events })
     }
 
     /// Where it is dialed. Behind a router, that works only from its own side.
@@ -259,7 +261,10 @@ async fn run(
         node.drive(cx)?;
         if node.wind_down() { Poll::Ready(Ok(())) } else { Poll::Pending }
     });
-    timeout(SHUTDOWN_GRACE, farewell).await.unwrap_or(Ok(()))
+    let end = timeout(SHUTDOWN_GRACE, farewell).await.unwrap_or(Ok(()));
+    let totals = node.about().given();
+    node.ledger.save(totals).await;
+    end
 }
 
 /// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.

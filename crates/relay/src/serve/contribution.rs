@@ -36,23 +36,28 @@ impl Contribution {
     }
 
     pub fn tell(&mut self) -> io::Result<()> {
-        let Some(Report { advert, tally, given_bytes, .. }) = &self.latest else { return Ok(()) };
+        let Some(Report { advert, about, tally, given_bytes, .. }) = &self.latest else { return Ok(()) };
         self.told = Instant::now();
         let now = match advert.span {
             span if span.is_empty() => String::new(),
             span => format!("blocks {span}, {} now; ", count(advert.load.sessions, "session")),
         };
+        let size = |bytes| ByteSize(bytes).display().si();
+        let in_all = match (about.block_positions, about.given_bytes) {
+            totals if totals == (tally.block_positions, *given_bytes) => String::new(),
+            (passes, bytes) => format!("; with earlier runs, {} and {}", count(passes, "time"), size(bytes)),
+        };
         self.output.note(format_args!(
-            "{now}in {}, passed a token through a block {} and shared {} of weights",
+            "{now}in {}, passed a token through a block {} and shared {} of weights{in_all}",
             HumanDuration(self.started.elapsed()),
             count(tally.block_positions, "time"),
-            ByteSize(*given_bytes).display().si(),
+            size(*given_bytes),
         ));
         self.output.event(&Event::Contribution {
             blocks: ends(advert.span),
             hops: advert.load.sessions,
-            block_positions: tally.block_positions,
-            given_bytes: *given_bytes,
+            block_positions: about.block_positions,
+            given_bytes: about.given_bytes,
         })
     }
 }

@@ -9,6 +9,7 @@ mod home;
 mod offer;
 mod relayed;
 mod seat;
+mod totals;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -123,6 +124,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
     let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
     if let Some(data) = &data {
+        options.ledger = totals::ledger(data.dir(), output);
         match data.identity(&options.node, output).await {
             Ok(identity) => options.node.identity = identity,
             // A seat is part of the cache, and no reason to stop.

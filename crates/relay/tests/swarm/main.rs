@@ -19,6 +19,7 @@ mod saving;
 mod secrets;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
+mod totals;
 mod volunteers;
 mod web;
 mod web_server;
