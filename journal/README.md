@@ -105,9 +105,9 @@ Read these first, in this order.
 | [processes](processes.md) | the lab's runs with real processes |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
-| [gate](gate.md) | the score gate, and every scenario's scores before the control plane was rebuilt |
+| [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
-| [ci-time](ci-time.md) | builds overlap and Python's tests share the machine; nothing heavy runs beside a test on real clocks |
+| [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
 
 ## Records
 
