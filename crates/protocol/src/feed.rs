@@ -54,9 +54,15 @@ impl Feed {
 
     /// The decode step that the reader is waiting for, if that is all there is to send.
     pub fn take_step(&mut self, log: &ActivationLog) -> Option<Rows> {
+        self.take_step_before(log, u32::MAX)
+    }
+
+    /// The same, without its rows from `end` on.
+    pub fn take_step_before(&mut self, log: &ActivationLog, end: u32) -> Option<Rows> {
         let backlog = self.backlog(log);
-        (self.class != Class::Background && (1..=DECODE_ROWS).contains(&backlog))
-            .then(|| self.take(log, backlog))
+        let count = backlog.saturating_sub(log.end().saturating_sub(end));
+        (self.class != Class::Background && backlog <= DECODE_ROWS && count > 0)
+            .then(|| self.take(log, count))
     }
 
     /// Whether there are rows that should go as soon as the link has room.

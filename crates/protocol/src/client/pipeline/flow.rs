@@ -3,6 +3,7 @@
 //! It follows whatever route the [`Replicas`] have, and has no say in that.
 
 use relay_model::NotFinite;
+use smallvec::SmallVec;
 
 use super::Dispute;
 use super::replicas::Replicas;
@@ -136,15 +137,19 @@ impl Flow {
     // What goes out.
 
     /// The position before which the client sends a replica its inputs. Its source sends the rest.
-    pub fn share(&self, shared: &Shared, replicas: &Replicas, replica: &Replica, length: u32) -> u32 {
+    pub fn share(
+        &self,
+        shared: &Shared,
+        progress: &Progress<'_>,
+        replicas: &Replicas,
+        replica: &Replica,
+    ) -> u32 {
         if replica.span.start == 0 {
             return u32::MAX;
         }
         let Some(saved) = self.saved.end(replica.span.start) else { return 0 };
-        // The saved rows are the route's. Behind another source they may count only where a token has come of them.
-        let source = replicas.source_of(replica);
-        let reads_route = source.is_some_and(|it| it.purpose == Purpose::Route);
-        let saved = if reads_route { saved } else { saved.min(length - 1) };
+        let (source, length) = (replicas.source_of(replica), progress.length());
+        let saved = saved.min(saved_end_behind(source, progress));
         if replica.feeder.until() > 0 || replica.is_granted() {
             return replica.feeder.until().min(saved);
         }
@@ -166,7 +171,11 @@ impl Flow {
         }
         let is_eager = is_overdue || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
         let mut wake = None;
-        for replica in replicas.iter_mut().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part()) {
+        let fed = replicas.iter().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part());
+        let fed: SmallVec<[_; 8]> =
+            fed.map(|it| (it.id.epoch, allowed_end(progress, replicas, it))).collect();
+        for (epoch, end) in fed {
+            let replica = replicas.get_mut(epoch).expect("just seen");
             let start = replica.span.start;
             if start == 0 && now < progress.rested {
                 wake = wake.into_iter().chain([progress.rested]).min();
@@ -179,7 +188,7 @@ impl Flow {
                 Purpose::Standby | Purpose::Idle => start > 0,
             };
             if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
-                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
+                wake = wake.into_iter().chain(replica.feed(now, shared, log, end, is_eager)).min();
             }
         }
         wake
@@ -261,5 +270,106 @@ impl Flow {
 
     fn log_mut(&mut self, boundary: u16) -> Option<&mut ActivationLog> {
         if boundary == self.last_boundary { Some(&mut self.outputs) } else { self.saved.get_mut(boundary) }
+    }
+}
+
+/// The position before which a replica may be sent what the client has, whatever it was promised when its last spec was written.
+fn allowed_end(progress: &Progress<'_>, replicas: &Replicas, replica: &Replica) -> u32 {
+    if replica.span.start == 0 {
+        return u32::MAX;
+    }
+    let bridged = match replica.purpose {
+        _ if !replica.feeder.is_bridged() => 0,
+        Purpose::Route => u32::MAX,
+        // A hop keeps its bridge for a while after it has left the route, since it may be back across the same cut.
+        _ => saved_end_behind(None, progress),
+    };
+    let source = replica.last_source().map_or_else(|| replicas.source_of(replica), |it| replicas.get(it));
+    replica.feeder.until().max(bridged).min(saved_end_behind(source, progress))
+}
+
+/// The position before which a reader of `source` may be sent saved rows. Those are the route's, and would pass for its source's. Behind
+/// any other they may count only where the user has had what came of them.
+fn saved_end_behind(source: Option<&Replica>, progress: &Progress<'_>) -> u32 {
+    match source.map(|it| it.purpose) {
+        Some(Purpose::Route) => u32::MAX,
+        _ => progress.first_undelivered().min(progress.length() - 1),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::pipeline::testing::*;
+    use crate::{Message, Output};
+
+    /// Peer 3 reads the route's first hop, and lacks two rows. The client has saved both, and its share ends at `until`.
+    fn replaying(until: u32) -> Rig {
+        let mut rig =
+            Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, BACK), holder(4, FRONT)], &[1, 2]);
+        rig.cover(&[3]);
+        rig.send_specs();
+        rig.answer(3, 1, LENGTH - 2, 0);
+        rig.send_specs();
+        rig.replica(3).feeder.set_until(until);
+        rig
+    }
+
+    /// The end of the rows that peer 3 is sent.
+    fn end_of_replay(mut rig: Rig, progress: &Progress<'_>) -> Option<u32> {
+        let (model, pipeline) = (&rig.shared.config.model, &mut rig.pipeline);
+        let mut saved = ActivationLog::new(model, BACK.start, 0..LENGTH);
+        (0..LENGTH).for_each(|_| saved.push(0, &vec![0.0; model.width]));
+        pipeline.flow.saved.insert(BACK.start, saved);
+        pipeline.flow.feed(at(100), &mut rig.shared, progress, &mut pipeline.replicas, Class::Repair, false);
+        std::iter::from_fn(|| rig.shared.outbox.pop()).find_map(|output| match output {
+            Output::Send { to, message: Message::Inputs { rows, .. }, .. } if to == id(3) => Some(rows.end()),
+            _ => None,
+        })
+    }
+
+    fn replace_its_source(mut rig: Rig) -> Rig {
+        let replicas = &mut rig.pipeline.replicas;
+        let last = replicas.route[1];
+        rig.aim_at(&[4]);
+        rig.pipeline.replicas.target.push(last);
+        rig.pipeline.replicas.switch(LENGTH, LENGTH - 1, true);
+        rig
+    }
+
+    #[test]
+    fn the_last_step_of_a_replay_ends_with_the_client_s_share() {
+        let ends = [LENGTH - 1, LENGTH].map(|until| end_of_replay(replaying(until), &progress()));
+        assert_eq!(ends, [Some(LENGTH - 1), Some(LENGTH)]);
+    }
+
+    #[test]
+    fn a_replica_that_still_reads_a_departed_hop_is_not_sent_its_successor_s_row() {
+        assert_eq!(end_of_replay(replace_its_source(replaying(LENGTH)), &progress()), Some(LENGTH - 1));
+    }
+
+    #[test]
+    fn outside_the_route_a_bridge_passes_on_no_row_of_an_undelivered_token() {
+        let ends = [Purpose::Standby, Purpose::Target, Purpose::Route].map(|purpose| {
+            let mut rig = replaying(0);
+            rig.replica(3).feeder.bridge();
+            rig.replica(3).purpose = purpose;
+            end_of_replay(rig, &progress())
+        });
+        assert_eq!(ends, [Some(LENGTH - 1), Some(LENGTH - 1), Some(LENGTH)]);
+    }
+
+    #[test]
+    fn of_hidden_states_no_row_has_been_delivered_so_none_goes_to_the_reader_of_a_departed_hop() {
+        let request = Request { tap: Some(ALL.end), ..progress().request.clone() };
+        let progress = Progress { request: &request, ..progress() };
+        assert_eq!(end_of_replay(replaying(LENGTH), &progress), Some(LENGTH));
+        for (until, is_bridged) in [(LENGTH, false), (0, true)] {
+            let mut rig = replace_its_source(replaying(until));
+            if is_bridged {
+                rig.replica(3).feeder.bridge();
+            }
+            assert_eq!(end_of_replay(rig, &progress), None);
+        }
     }
 }

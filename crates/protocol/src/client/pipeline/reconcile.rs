@@ -415,7 +415,12 @@ impl Pipeline {
     }
 
     /// Sends a spec to each replica that needs one. Says when an unanswered one should be sent again.
-    fn send_specs(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Option<Time> {
+    pub(super) fn send_specs(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Option<Time> {
         let defers_copies = self.state.is_repairing() || self.standbys.due().is_some();
         let copied = &self.flow.choose_saved(shared, progress, &self.replicas, defers_copies);
         let mode = Mode {
@@ -512,7 +517,6 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::activation_log::tests::tokens;
     use crate::client::pipeline::testing::*;
 
     #[test]
@@ -542,38 +546,6 @@ mod tests {
             rig.pipeline.replicas.is_vouched_for(LENGTH - 1)
         });
         assert_eq!(is_vouched_for, [true, false]);
-    }
-
-    /// The end of the rows that the client sends a standby, which has three and whose share ends at `until`, from five saved ones.
-    fn end_of_replay(until: u32, is_bridged: bool) -> Option<u32> {
-        let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, BACK)], &[1, 2]);
-        rig.cover(&[3]);
-        rig.pipeline.send_specs(Time::ZERO, &mut rig.shared, &progress());
-        rig.answer(3, 1, 3, 0);
-        let replica = rig.pipeline.replicas.iter_mut().find(|it| it.peer() == id(3)).unwrap();
-        replica.feeder.set_until(until);
-        if is_bridged {
-            replica.feeder.bridge();
-        }
-        replica.feed(Time::ZERO, &mut rig.shared, &tokens(0..5), true);
-        std::iter::from_fn(|| rig.shared.outbox.pop()).find_map(|output| match output {
-            Output::Send { message: Message::Inputs { rows, .. }, .. } => Some(rows.end()),
-            _ => None,
-        })
-    }
-
-    // Known issue: journal/bugs/k1e-a-replay-s-last-step-runs-over.md
-    #[test]
-    #[should_panic(expected = "ran over the client's share")]
-    fn the_last_step_of_a_replay_ends_with_the_client_s_share() {
-        assert!(end_of_replay(4, false) <= Some(4), "a replay ran over the client's share");
-    }
-
-    // Known issue: journal/bugs/k1f-a-bridge-outlives-its-route.md
-    #[test]
-    #[should_panic(expected = "passed on the newest row")]
-    fn outside_the_route_a_bridge_passes_on_no_row_of_an_undelivered_token() {
-        assert!(end_of_replay(0, true) <= Some(4), "a bridge passed on the newest row outside the route");
     }
 
     #[test]

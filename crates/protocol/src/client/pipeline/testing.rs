@@ -56,6 +56,10 @@ impl Rig {
         self.pipeline.advance(now, &mut self.shared, &progress());
     }
 
+    pub fn send_specs(&mut self) {
+        self.pipeline.send_specs(Time::ZERO, &mut self.shared, &progress());
+    }
+
     /// Has a peer answer its first spec with a queue.
     pub fn quote(&mut self, name: u8, queue_ms: u32) {
         self.answer(name, 1, 0, queue_ms);

@@ -88,10 +88,10 @@ impl Feeder {
         }
     }
 
-    /// The feed and its end, unless it has reached that.
-    pub(super) fn open(&mut self) -> Option<(&mut Feed, u32)> {
-        let until = if self.is_bridged { u32::MAX } else { self.until };
-        self.feed.as_mut().filter(|feed| feed.next < until).map(|feed| (feed, until))
+    /// The feed, unless it has reached `end`.
+    pub(super) fn open(&mut self, end: u32) -> Option<&mut Feed> {
+        let has_part = self.has_part();
+        self.feed.as_mut().filter(|feed| has_part && feed.next < end)
     }
 }
 
@@ -105,7 +105,7 @@ mod tests {
         feeder.on_status(10, false, 100.0);
         let is_fed = [1, 3, 1, 0].map(|silence| {
             feeder.on_source_silence(seconds(silence), Some(seconds(2)));
-            feeder.open().is_some()
+            feeder.open(u32::MAX).is_some()
         });
         assert_eq!(is_fed, [false, true, true, false]);
     }

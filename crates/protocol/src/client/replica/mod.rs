@@ -189,6 +189,11 @@ impl Replica {
         self.exchange.last()?.wiring.source
     }
 
+    /// The epoch of the last source that any spec has named.
+    pub fn last_source(&self) -> Option<u32> {
+        self.last_source
+    }
+
     /// The inputs that it is believed to have, and the positions that it has computed, now that the session is `length` long.
     pub fn progress(&self, length: u32) -> (u32, u32) {
         let since = if self.phase == Phase::Ready { length.saturating_sub(self.seen_length) } else { 0 };
@@ -418,21 +423,22 @@ impl Replica {
         (self.received, self.computed, self.seen_length) = (status.received, status.computed, length);
     }
 
-    /// Sends it what the client has in `log` and it lacks, and says when there will be more.
+    /// Sends it what the client has in `log` before `until` and it lacks, and says when there will be more.
     pub fn feed(
         &mut self,
         now: Time,
         shared: &mut Shared,
         log: &ActivationLog,
+        until: u32,
         is_eager: bool,
     ) -> Option<Time> {
-        let (feed, until) = self.feeder.open()?;
+        let feed = self.feeder.open(until)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
         if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
-        let rows = match feed.take_step(log) {
+        let rows = match feed.take_step_before(log, until) {
             Some(step) => Some(step),
             None if !feed.has_bulk(log) || outbox.backpressured.contains(&self.advert.contact.id) => {
                 return None;
