@@ -8,7 +8,7 @@ import time
 
 from connection import field, sized, take_varint, varint
 
-WIRE, KAD = "/relay-chain/1.2", "/relay-chain/kad/1"
+WIRE, KAD = "/relay-chain/1.3", "/relay-chain/kad/1"
 HOP, AUTONAT = "/libp2p/circuit/relay/0.2.0/hop", "/libp2p/autonat/1.0.0"
 PING, PONG, GOSSIP, SPEC, STATUS, CLOSE, SUBSCRIBE, UNSUBSCRIBE, INPUTS, OUTPUTS = 0, 1, 5, 6, 7, 9, 10, 11, 12, 13
 STARVING, KNOWN_ANSWER_TEST, FILLER = 14, 16, 18
@@ -60,7 +60,7 @@ def model_in(hello):
 
 def idle_load(cache):
     """That of a peer which is far quicker than any honest one."""
-    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0, *[0.0] * 5)
+    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 5)
 
 
 def advert(signer, model, address, span, state=SERVING, id=None, cache=200_000):
@@ -91,9 +91,10 @@ def demand(length, rank=0):
 
 
 def spec(model, span, session, length, urgency, parent=None):
-    """Opens a replica with no source, no copy and no sampler."""
+    """Opens a replica with no tap, no source, no copy and no sampler."""
     opening = SOME + numbers(model.id, *span, 0, model.context, 8) + os.urandom(16)
     opening += SOME + numbers(*parent, length, 1) if parent else NONE
+    opening += NONE
     return message(SPEC, numbers(session, 0, session, 1), opening, numbers(ACTIVE, urgency), demand(length), bytes(4))
 
 
@@ -108,6 +109,8 @@ def source_in(spec):
         at = take_numbers(spec, at + 1, 6)[1] + 16
         if spec[at]:
             at = take_numbers(spec, at + 1, 4)[1]
+        # To the last byte of the tap.
+        at = take_varint(spec, at + 2)[1] - 1 if spec[at + 1] else at + 1
     # The role, the class and the demand, which has two floats.
     at = take_numbers(spec, at + 1, 4)[1] + 4
     at = take_varint(spec, take_varint(spec, at)[1] + 4)[1]

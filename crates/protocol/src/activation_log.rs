@@ -121,6 +121,11 @@ impl ActivationLog {
         self.bounds.start
     }
 
+    /// The first position that is still in memory.
+    pub fn first(&self) -> u32 {
+        self.first
+    }
+
     /// The position of the next row.
     pub fn end(&self) -> u32 {
         self.first + self.marks.len() as u32

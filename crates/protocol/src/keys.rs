@@ -79,6 +79,11 @@ impl Secret {
         }
     }
 
+    /// What a reader's token is XORed with to open only the replica's tap. The plain token of a last hop would let a standby take over the ring.
+    pub fn tap_mask(self, reader: NodeId) -> u64 {
+        self.derive(&reader.0).derive(b"tap").short()
+    }
+
     /// Whether `capability` is one of the tokens of `reader`.
     pub(crate) fn is_capability(self, reader: NodeId, capability: u64) -> bool {
         capability == self.capability(reader) || capability == self.capability_of(reader, capability as u16)

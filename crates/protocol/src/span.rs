@@ -16,6 +16,11 @@ pub struct Span {
 }
 
 impl Span {
+    /// The blocks on either side of a boundary inside it.
+    pub(crate) fn split(self, boundary: u16) -> [Span; 2] {
+        [Span::new(self.start, boundary), Span::new(boundary, self.end)]
+    }
+
     /// No blocks.
     pub const EMPTY: Span = Span::new(0, 0);
 

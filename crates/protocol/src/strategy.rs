@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 pub struct Strategy {
     /// Sessions keep standbys. Without them, every failover is a cold replay.
     pub standbys: bool,
+    /// A hop that few others hold whole keeps a boundary inside it, for a second standby to read.
+    pub taps: bool,
+    /// Standbys also go to peers that have no KV cache to spare, and only keep their inputs there.
+    pub cold_copies: bool,
     /// Sessions migrate off slow peers and out of poor chains.
     pub migration: bool,
     /// Peers choose blocks so that their neighbourhood has whole chains.
@@ -24,6 +28,8 @@ impl Default for Strategy {
     fn default() -> Strategy {
         Strategy {
             standbys: true,
+            taps: true,
+            cold_copies: true,
             migration: true,
             place_by_region: true,
             shard_size: 1024,

@@ -104,6 +104,10 @@ pub struct Job {
     pub sampler: Option<Box<Sampler>>,
     /// What the head picked.
     pub token: Option<u32>,
+    /// A boundary inside `span` whose rows are wanted too.
+    pub tap: Option<u16>,
+    /// Those rows, once it has reached them.
+    pub tapped: Floats,
 }
 
 impl Job {
@@ -119,6 +123,8 @@ impl Job {
             values,
             sampler: None,
             token: None,
+            tap: None,
+            tapped: Floats::new(),
         }
     }
 
@@ -149,6 +155,11 @@ impl Job {
     /// The blocks of its pass that the worker has yet to compute.
     pub fn uncomputed(&self) -> Span {
         Span::new(self.reached.min(self.pass.end), self.pass.end)
+    }
+
+    /// Its tap, if the worker has yet to take it there in this batch.
+    fn next_tap(&self) -> Option<u16> {
+        self.tap.filter(|&tap| self.reached < tap && tap <= self.pass.end)
     }
 }
 
@@ -284,7 +295,11 @@ impl Worker {
                 jobs.iter_mut().for_each(|job| job.stop_at(start));
                 break;
             }
-            self.compute(&mut jobs, &mut taken, Span::new(0, start.saturating_add(stride)))?;
+            let end = start.saturating_add(stride);
+            while let Some(tap) = jobs.iter().filter_map(Job::next_tap).min().filter(|&tap| tap < end) {
+                self.compute(&mut jobs, &mut taken, Span::new(0, tap))?;
+            }
+            self.compute(&mut jobs, &mut taken, Span::new(0, end))?;
         }
         self.caches.extend(jobs.iter().map(|job| job.slot).zip(taken));
         Ok(Computed::Batch(jobs))
@@ -314,6 +329,9 @@ impl Worker {
         let mut moving: SmallVec<[_; 8]> = moving.collect();
         let lanes = moving.iter_mut().map(|(job, caches)| self.lane(job, caches, within));
         self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
+        for (job, _) in moving.iter_mut().filter(|(job, _)| job.tap == Some(job.reached)) {
+            job.tapped = job.values.clone();
+        }
         moving.retain(|(job, _)| job.reached == job.span.end && job.sampler.is_some());
         let draws = moving.iter().filter_map(|(job, _)| {
             let last = &job.values[job.values.len() - self.model.info().width..];
@@ -399,6 +417,22 @@ mod tests {
         let mut job = run(&mut worker, vec![prompt(0, 0)], u16::MAX, false).remove(0);
         job.stop_at(1);
         assert_eq!(finish(&mut worker, vec![job.rest(), prompt(1, 0)]), expected);
+    }
+
+    #[test]
+    fn a_tap_has_the_outputs_of_the_blocks_before_it_wherever_its_batch_is_interrupted() {
+        let outputs = |end| {
+            let job = Job::new(Slot(0), Span::new(0, end), 0, 2, prompt(0, 0).values);
+            run(&mut worker(), vec![job], u16::MAX, false).remove(0).values
+        };
+        for stride in 1..=4 {
+            let jobs = (1..4).map(|tap| Job { tap: Some(tap), ..prompt(tap.into(), 0) }).collect();
+            let mut worker = worker();
+            let rest = run(&mut worker, jobs, stride, true).into_iter().map(Job::rest).collect();
+            for (tap, job) in (1..).zip(run(&mut worker, rest, stride, false)) {
+                assert_eq!((job.tapped, job.values), (outputs(tap), outputs(ALL.end)));
+            }
+        }
     }
 
     #[test]

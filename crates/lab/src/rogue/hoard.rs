@@ -46,6 +46,7 @@ impl Rogue {
                     window: u32::MAX,
                     secret: Secret::default(),
                     parent: None,
+                    tap: None,
                 };
                 messages.push(Message::Spec(Box::new(ReplicaSpec {
                     id: id(round / ROUNDS_A_LEASE),

@@ -38,6 +38,9 @@ pub(super) struct Retained {
     pub id: ReplicaId,
     pub advert: Arc<Advert>,
     pub span: Span,
+    pub tap: Option<u16>,
+    /// The most inputs that it had, and the most positions that it had computed.
+    pub reach: (u32, u32),
     /// The client's own copy of its inputs.
     pub inputs: Option<ActivationLog>,
 }

@@ -1,4 +1,4 @@
-//! Admission control: whether a peer takes on a replica.
+//! Admission control: whether a peer takes on an active replica.
 //!
 //! A repair needs only room and a queue that it can bear. A new session must also leave a reserve for repairs, and
 //! waits while any session starves.
@@ -35,7 +35,6 @@ struct Waiter {
 /// A request for room, with what the peer's schedulers say of it.
 pub(super) struct Applicant {
     pub span: Span,
-    pub role: Role,
     pub class: Class,
     pub demand: Demand,
     /// Most of its KV cache is here already, from an earlier turn of its conversation.
@@ -52,7 +51,7 @@ pub(super) struct Applicant {
 
 impl Applicant {
     pub fn is_newcomer(&self) -> bool {
-        self.role == Role::Active && self.class > Class::Repair
+        self.class > Class::Repair
     }
 }
 
@@ -67,7 +66,7 @@ impl Admission {
         applicant: &Applicant,
     ) -> Result<(), Refusal> {
         let Applicant { span, demand, .. } = *applicant;
-        let is_repair = applicant.role == Role::Active && !applicant.is_newcomer();
+        let is_repair = !applicant.is_newcomer();
         let waiting =
             || self.starving.iter().map(|waiter| &waiter.starving).filter(|it| it.span.overlaps(span));
         // A session that can never fit here must not hold up other repairs.
@@ -178,7 +177,6 @@ mod tests {
         let demand = demand(length, rank);
         Applicant {
             span: ALL,
-            role: Role::Active,
             class,
             demand,
             is_continued: false,

@@ -6,7 +6,7 @@ use super::downlink::stream_class;
 use super::giving_way::Repair;
 use super::grant::Growth;
 use super::promise::Promise;
-use super::replica::Replica;
+use super::replica::{Heritage, Replica};
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{SHORT_PREFILL, UNPAID_ROOM};
@@ -143,11 +143,12 @@ impl Server {
             return Err(Refusal::NotHeld);
         }
         let parent = self.table.find_parent(now, owner.0, spec.id, &open);
-        // A replica that takes over its parent's room adds little to the KV cache.
-        if parent.is_none_or(|parent| parent.is_kept) {
-            self.check_room_to_spare(now, owner.0, spec, open.span)?;
+        // A replica that takes over its parent's room adds little.
+        let held = |it: Heritage| if spec.role == Role::Standby { it.received } else { it.computed };
+        if parent.is_none_or(|parent| parent.is_kept || 2 * held(parent) <= spec.demand.length) {
+            self.check_room_to_spare(now, owner, spec, open.span)?;
         }
-        self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.positions))?;
+        self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.computed))?;
         while let Some(surplus) = self.table.surplus(now) {
             self.evict(now, surplus, Refusal::Backlogged);
         }
@@ -156,14 +157,20 @@ impl Server {
             let is_kept = self.table.keep_parent(now, parent, open.span);
             while is_kept
                 && let Some(victim) =
-                    self.table.store().victim_other_than(parent.id, open.span, parent.positions)
+                    self.table.store().victim_other_than(parent.id, open.span, parent.computed)
             {
                 self.evict(now, victim, Refusal::Full(open.span));
             }
-            let fork = self.table.fork(Parent { is_kept, ..parent }, &mut replica);
-            self.out.outbox.push(now, Output::Work(fork));
+            if let Some(work) = self.table.fork(Heritage { is_kept, ..parent }, &mut replica) {
+                self.out.outbox.push(now, Output::Work(work));
+            }
         }
+        let is_cold = spec.role == Role::Standby && 2 * replica.computed <= spec.demand.length;
+        replica.is_cold = is_cold;
         self.table.insert(now, replica);
+        if is_cold {
+            self.warm_copies();
+        }
         Ok(())
     }
 
@@ -178,10 +185,13 @@ impl Server {
         if !self.is_admitting {
             return Err(Refusal::NotHeld);
         }
+        if spec.role == Role::Standby {
+            return Ok(());
+        }
         if spec.class == Class::Prefill && self.absentees.go_first(now) {
             return Err(Refusal::Backlogged);
         }
-        let mut applicant = self.applicant(now, owner.0, span, (spec.role, spec.class), spec.demand, begun);
+        let mut applicant = self.applicant(now, owner.0, span, spec.class, spec.demand, begun);
         // A chain may pass this peer twice. The session's own work is no reason to refuse it, or it would be refused for ever.
         let is_sibling = |it: &Replica| it.client == owner.0 && it.spec.id.session == spec.id.session;
         for sibling in self.table.live.values().filter(|it| is_sibling(it) && !it.open.span.overlaps(span)) {
@@ -199,7 +209,7 @@ impl Server {
         if verdict.is_err() && self.has_given_way(now, (owner.0, spec.id.session), &applicant) {
             return Ok(());
         }
-        if matches!(verdict, Err(Refusal::Full(_))) && spec.role == Role::Active {
+        if matches!(verdict, Err(Refusal::Full(_))) {
             self.reputation.on_turned_away(now, owner);
         }
         verdict
@@ -207,7 +217,7 @@ impl Server {
 
     /// Whether a refused applicant is a repair that has room, and has left it to the sessions that starve for long enough.
     fn has_given_way(&mut self, now: Time, repair: Repair, applicant: &Applicant) -> bool {
-        if applicant.role != Role::Active || applicant.is_newcomer() {
+        if applicant.is_newcomer() {
             return false;
         }
         let with_nobody_in_line = Admission::new(self.table.capacity());
@@ -218,25 +228,21 @@ impl Server {
         !self.giving_way.must_wait(now, repair)
     }
 
-    /// Refuses a standby that would stay cold, and sends others elsewhere if they would displace awaited replicas.
+    /// Refuses a standby whose inputs find no memory, and sends others elsewhere if they would displace awaited replicas.
     fn check_room_to_spare(
         &mut self,
         now: Time,
-        client: NodeId,
+        owner: Owner,
         spec: &ReplicaSpec,
         span: Span,
     ) -> Result<(), Refusal> {
         match (spec.role, spec.class) {
             (Role::Standby, _) if self.lag.is_busy() => Err(Refusal::Backlogged),
-            (Role::Standby, _) => {
-                let load = Load { cache_share: self.table.claimed_share(span), ..self.load };
-                let has_room =
-                    load.has_room_for_standby(spec.demand.length as f32 / self.table.capacity() as f32);
-                if has_room { Ok(()) } else { Err(Refusal::Full(span)) }
-            }
+            (Role::Standby, _) if self.has_room_for_copy(now, owner, spec.demand.length) => Ok(()),
+            (Role::Standby, _) => Err(Refusal::Full(span)),
             (_, Class::Decode | Class::Repair) => Ok(()),
             _ if !self.admission.displaces(self.table.store(), span, spec.demand) => Ok(()),
-            (_, Class::Prefill) if self.table.retention.lets_displace(now, client) => Ok(()),
+            (_, Class::Prefill) if self.table.retention.lets_displace(now, owner.0) => Ok(()),
             _ => Err(Refusal::Backlogged),
         }
     }
@@ -246,7 +252,7 @@ impl Server {
         now: Time,
         client: NodeId,
         span: Span,
-        (role, class): (Role, Class),
+        class: Class,
         demand: Demand,
         begun: u32,
     ) -> Applicant {
@@ -265,7 +271,6 @@ impl Server {
         let short_ms = to_ms(SHORT_PREFILL);
         Applicant {
             span,
-            role,
             class,
             demand,
             is_continued,
@@ -307,7 +312,7 @@ impl Server {
     pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {
         let span = span.intersect(self.span);
         if !span.is_empty() {
-            let applicant = self.applicant(now, owner.0, span, (Role::Active, Class::Repair), demand, 0);
+            let applicant = self.applicant(now, owner.0, span, Class::Repair, demand, 0);
             let is_short = self.admission.check(self.table.store(), &applicant).is_err();
             let (capacity, is_in_use) = (self.table.capacity(), self.is_in_use());
             let own = self.table.live.values().filter(|it| it.client == owner.0);

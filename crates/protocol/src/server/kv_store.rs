@@ -82,6 +82,8 @@ enum Protection {
 pub(super) enum Standing {
     /// Its session has ended or its client has gone silent. The least recently used goes first.
     Retained { since: Time },
+    /// It was a standby of a session that is likely to be continued. The one that ended longest ago goes first.
+    AwaitedStandby { since: Time },
     /// The newest goes first.
     Standby { admitted: Reverse<Time> },
     /// Its session has ended, and is likely to be continued. The shortest goes first. It is the cheapest to compute again, and
@@ -228,6 +230,19 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         self.victim_among(span, spare, |_| true)
     }
 
+    /// How many rows all replicas' logs may hold.
+    pub fn most_rows(&self) -> u64 {
+        SAVED_ROWS_PER_POSITION * self.capacity
+    }
+
+    pub fn has_too_many_rows(&self) -> bool {
+        self.saved_rows > self.most_rows()
+    }
+
+    pub fn standing(&self, key: K) -> Standing {
+        self.entries[&key].standing
+    }
+
     pub fn victim_other_than(&self, spared: K, span: Span, spare: u32) -> Option<K> {
         self.victim_among(span, spare, |key| key != spared)
     }
@@ -235,7 +250,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     fn victim_among(&self, span: Span, spare: u32, may_go: impl Fn(K) -> bool) -> Option<K> {
         let full_block =
             span.blocks().find(|&block| self.used[usize::from(block)] + u64::from(spare) > self.capacity);
-        let has_too_many_rows = self.saved_rows > SAVED_ROWS_PER_POSITION * self.capacity;
+        let has_too_many_rows = self.has_too_many_rows();
         let frees_room = |entry: &Entry| match full_block {
             Some(block) => entry.span.contains(block) && entry.positions > 0,
             None => !has_too_many_rows || entry.saved_rows > 0,

@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::grant::Growth;
 use super::kv_store::{KvStore, Standing};
-use super::replica::{Replica, Replicas};
+use super::replica::{Heritage, Replica, Replicas};
 use super::retention::Retention;
-use crate::{NodeId, Open, Parent, ReplicaId, Role, Slot, SourceIp, Span, Time, Work};
+use crate::{NodeId, Open, ReplicaId, Role, Slot, SourceIp, Span, Time, Work};
 
 /// A peer keeps one [weightless](Replica::is_weightless) replica for each page of its KV cache, and so many more.
 const SPARE_WEIGHTLESS: usize = 64;
@@ -53,16 +53,26 @@ impl Table {
         self.live.values().chain(self.retained.values()).map(Box::as_ref)
     }
 
-    /// The share of the KV cache that live and awaited replicas fill at either end of `span`, once they have caught up.
-    pub fn claimed_share(&self, span: Span) -> f32 {
+    /// The live and awaited replicas whose claims are believed.
+    pub fn claimants(&self) -> impl Iterator<Item = &Replica> {
         let awaited = self.retention.awaited().map(|id| &self.retained[&id]);
-        let (mut first, mut last) = (0.0, 0.0);
-        for replica in self.live.values().filter(|it| it.lease.is_live() && !it.is_unused()).chain(awaited) {
-            let (held, length) = (replica.open.span, replica.demand().length as f32);
-            first += if held.contains(span.start) { length } else { 0.0 };
-            last += if held.contains(span.end.saturating_sub(1)) { length } else { 0.0 };
+        self.live.values().filter(|it| it.lease.is_live() && !it.is_unused()).chain(awaited).map(Box::as_ref)
+    }
+
+    /// The positions of KV cache that they fill in each block of `span`, once they have caught up.
+    pub fn claimed_positions(&self, span: Span) -> Vec<u64> {
+        let mut claimed = vec![0; span.end.into()];
+        for replica in self.claimants() {
+            let positions = u64::from(replica.claimed_positions());
+            replica.open.span.intersect(span).indices().for_each(|block| claimed[block] += positions);
         }
-        (f32::max(first, last) / self.capacity.max(1) as f32).min(1.0)
+        claimed
+    }
+
+    /// The share of the KV cache that this comes to in the fullest.
+    pub fn claimed_share(&self, span: Span) -> f32 {
+        let most = self.claimed_positions(span).into_iter().max().unwrap_or(0);
+        (most as f32 / self.capacity.max(1) as f32).min(1.0)
     }
 
     /// The replica that must go before another is opened, while there are too many that no other limit counts: the oldest of the
@@ -87,21 +97,20 @@ impl Table {
 
     /// As much of the parent that a new replica names as it can start from, if that is anything. Only the `client` that made a
     /// replica can find it.
-    pub fn find_parent(&mut self, now: Time, client: NodeId, id: ReplicaId, open: &Open) -> Option<Parent> {
+    pub fn find_parent(&mut self, now: Time, client: NodeId, id: ReplicaId, open: &Open) -> Option<Heritage> {
         let parent = open.parent?;
         let retained = self.retained.get(&parent.id).filter(|it| it.client == client);
         if !parent.is_kept && parent.id.session != id.session {
             self.retention.on_continued(retained.map(|it| now - it.lease.progressed()));
         }
-        let positions = retained?.reusable(open, parent.positions);
-        (positions > 0).then_some(Parent { positions, ..parent })
+        retained?.heritage(open, parent)
     }
 
     /// Whether a parent that should be kept has room beside its copy. A copy may take the room of other retained replicas, and of
     /// nothing else.
-    pub fn keep_parent(&mut self, now: Time, parent: Parent, span: Span) -> bool {
+    pub fn keep_parent(&mut self, now: Time, parent: Heritage, span: Span) -> bool {
         let is_kept =
-            parent.is_kept && self.store.unused(span) >= self.retained[&parent.id].begun + parent.positions;
+            parent.is_kept && self.store.unused(span) >= self.retained[&parent.id].begun + parent.computed;
         if is_kept {
             self.store.touch(parent.id, now);
         }
@@ -109,15 +118,18 @@ impl Table {
     }
 
     /// Gives a new replica its parent's logs, and says how to give it the KV cache.
-    pub fn fork(&mut self, Parent { id, positions, is_kept }: Parent, child: &mut Replica) -> Work {
-        let from = self.retained[&id].slot;
-        if is_kept {
-            child.inherit(self.retained[&id].inputs.clone(), self.retained[&id].outputs.clone(), positions);
-        } else {
-            let parent = self.remove(id).expect("just seen");
-            child.inherit(parent.inputs, parent.outputs, positions);
+    pub fn fork(&mut self, heritage: Heritage, child: &mut Replica) -> Option<Work> {
+        let Heritage { id, is_kept, computed: positions, .. } = heritage;
+        let (from, tap) = (self.retained[&id].slot, child.open.tap);
+        let logs = match is_kept {
+            true => self.retained[&id].to_logs(tap),
+            false => self.remove(id).expect("just seen").into_logs(tap),
+        };
+        child.inherit(logs, heritage);
+        match positions {
+            0 => (!is_kept).then_some(Work::Free(from)),
+            _ => Some(Work::Fork { from, to: child.slot, positions, is_kept }),
         }
-        Work::Fork { from, to: child.slot, positions, is_kept }
     }
 
     pub fn insert(&mut self, now: Time, replica: Replica) {
@@ -137,7 +149,7 @@ impl Table {
         let replica = &self.live[&id];
         let standing = match (self.retention.on_retained(now, id), replica.spec.role) {
             (false, _) => Standing::Retained { since: now },
-            (true, Role::Standby) => replica.standing(now),
+            (true, Role::Standby) => Standing::AwaitedStandby { since: now },
             (true, Role::Active) => Standing::Awaited { length: replica.computed },
         };
         self.store.set_standing(id, standing);
@@ -163,6 +175,16 @@ impl Table {
     pub fn on_resized(&mut self, id: ReplicaId) {
         let replica = &self.live[&id];
         self.store.resize(id, replica.begun, replica.saved_rows());
+    }
+
+    /// Frees the most rows that any tap holds, and says whose it was.
+    pub fn give_up_longest_tap(&mut self) -> Option<ReplicaId> {
+        let tapped =
+            self.live.values_mut().chain(self.retained.values_mut()).filter(|it| it.tapped_rows() > 0);
+        let replica = tapped.max_by_key(|it| (it.tapped_rows(), it.spec.id))?;
+        replica.give_up_tap();
+        self.store.resize(replica.spec.id, replica.begun, replica.saved_rows());
+        Some(replica.spec.id)
     }
 
     /// Lets grants and standings age by the time that has `elapsed` since the last call.

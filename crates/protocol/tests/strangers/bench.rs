@@ -157,6 +157,7 @@ impl Bench {
             window: 32,
             secret: Secret([self.replicas as u8; 16]),
             parent: None,
+            tap: None,
         };
         ReplicaSpec {
             id: ReplicaId { session: SessionId(self.replicas.into()), epoch: 1, nonce: self.replicas.into() },

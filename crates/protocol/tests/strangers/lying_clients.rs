@@ -173,6 +173,7 @@ impl LyingClient<'_> {
             model: MODEL.info().id,
             span: Span::new(start, blocks.end),
             outputs_from: 0,
+            tap: None,
             limit: self.world.appetite,
             window: u32::MAX,
             secret: Secret(rng.random()),

@@ -15,7 +15,7 @@ use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
 use crate::limits::{
-    BACKGROUND_RETRY, BRIDGE_PATIENCE, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY,
+    BACKGROUND_RETRY, BRIDGE_PATIENCE, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER,
 };
 use crate::time::{from_ms, to_ms};
 use crate::*;
@@ -115,6 +115,10 @@ impl Pipeline {
                 replica.advert = advert.clone();
             }
         }
+        if self.replicas.has_bare_hop() {
+            self.standbys.on_missing(now);
+            self.reconcile_at = now;
+        }
         if is_affected {
             self.replan_by(now);
         }
@@ -193,6 +197,9 @@ impl Pipeline {
         }
         let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
+        if replica.tap.is_some() && !status.has_tap {
+            self.standbys.on_missing(now);
+        }
         self.note_status(now, shared, progress, status);
         self.time_far_path(now, shared, status, length);
         self.reconcile_at = now;
@@ -393,7 +400,7 @@ impl Pipeline {
         } else if replica.is_active() {
             self.replan_by(soon);
         } else {
-            self.standbys.plan_later(now + STANDBY_RETRY);
+            self.standbys.on_missing(now);
             self.reconcile_at = now;
         }
     }

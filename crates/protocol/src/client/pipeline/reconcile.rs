@@ -300,7 +300,7 @@ impl Pipeline {
         let is_untried =
             |hop: &&Chosen| hop.epoch.and_then(|it| self.replicas.get(it)).is_none_or(|it| !it.has_rows());
         plan.hops.iter().filter(is_untried).for_each(|hop| self.tries.add(now, &hop.advert, hop.span));
-        self.replicas.aim_at(shared, progress.id, plan.hops);
+        self.replicas.aim_at(now, shared, progress, plan.hops);
         if self.replicas.target.is_empty() {
             self.shortage = None;
         }
@@ -407,7 +407,7 @@ impl Pipeline {
         self.standbys.on_planned();
         if shared.config.strategy.standbys {
             let wanted = standbys::wanted(now, shared, progress, self.context());
-            self.replicas.set_standbys(shared, progress.id, wanted);
+            self.replicas.set_standbys(now, shared, progress, wanted);
             if self.replicas.cut_back_orphans(now, shared) {
                 self.plan_standbys(now, shared, progress);
             }

@@ -102,9 +102,9 @@ impl SavedInputs {
             shared.outbox.send_ms(shared.config.position_bytes) + shared.path_row_ms(&it.advert)
                 > SLOWEST_USEFUL_REPLAY * row_ms
         });
-        // A log that has been begun is kept up until the standbys are warm, as they may yet be refused.
+        // A log that has been begun is kept up until the standbys have filled, as they may yet be refused.
         let is_enough =
-            |it: &Replica| 2 * it.progress(length).1 > length || !self.0.contains_key(&hop.span.start);
+            |it: &Replica| 2 * it.progress(length).0 > length || !self.0.contains_key(&hop.span.start);
         !is_quicker_recomputed && !replicas.is_covered(shared, hop.epoch, is_enough)
     }
 }

@@ -1,15 +1,24 @@
 //! Which standbys a pipeline wants, and when it thinks about them again.
 
 use super::choices::{Choices, Context};
+use super::copies::Lottery;
 use super::replicas::Chosen;
+use crate::client::planner::Choice;
 use crate::client::progress::Progress;
+use crate::client::replica::Replica;
 use crate::client::shared::Shared;
+use crate::limits::{RISKY_PAUSE, STANDBY_RETRY};
 use crate::time::to_ms;
-use crate::{Role, Time};
+use crate::{PeerState, Role, Span, Time};
+
+/// Peers differ by less than this factor in speed, unless one has been slowed down.
+const SLOWEST_COPY: f32 = 5.0;
 
 #[derive(Default)]
 pub(super) struct Standbys {
     due: Option<Time>,
+    /// When the next that is lost or refused may be replaced.
+    rested: Time,
 }
 
 impl Standbys {
@@ -26,35 +35,205 @@ impl Standbys {
         self.due.get_or_insert(time);
     }
 
+    /// One has been lost or refused, or may be had now. It is looked for at once, but a swarm that refuses them all is not asked without a rest.
+    pub fn on_missing(&mut self, now: Time) {
+        if self.due.is_none() {
+            let due = self.rested.max(now);
+            (self.due, self.rested) = (Some(due), due + STANDBY_RETRY);
+        }
+    }
+
     pub fn on_planned(&mut self) {
         self.due = None;
     }
 }
 
-/// The best chain without each hop of the route, by the hop's epoch. New replicas are considered only if losing the hop's peer
-/// would otherwise mean a pause that a user notices. It is the planner's `fallback` that ranks the candidates. Where it finds none,
-/// suspects are asked whether they are back, for the next review.
+/// The standbys of each hop of the route, by the hop's epoch. Where a hop should have some and none are found, suspects are asked
+/// whether they are back.
 pub(super) fn wanted(
     now: Time,
     shared: &mut Shared,
     progress: &Progress<'_>,
     context: Context<'_>,
 ) -> Vec<(u32, Option<Vec<Chosen>>)> {
-    let anchor = context.replicas.hops().next().flatten().and_then(|first| first.advert.coordinates);
     let mut wanted = Vec::new();
-    for (index, hop) in context.replicas.route.iter().enumerate() {
-        let mut choices = Choices::new(now, shared, progress, context);
-        let cold_ms = choices.cold_replay_ms(index);
-        choices.leave_out(hop);
-        let is_worthwhile = cold_ms > to_ms(shared.lag.pause_worth_a_standby());
-        if is_worthwhile {
-            choices.add_holders(hop.span, Role::Standby, false);
-        }
-        let fallback = choices.planner().fallback(anchor).map(|path| choices.hops(&path));
-        if is_worthwhile && fallback.is_none() {
+    for (index, hop) in context.replicas.hops().enumerate() {
+        let Some(hop) = hop else { continue };
+        let cover = Cover { now, shared, progress, context, index, hop };
+        let (standbys, is_lacking) = cover.kept().map_or_else(|| cover.search(), |kept| (Some(kept), false));
+        if is_lacking {
             shared.probe_returned_holders(now, hop.span);
         }
-        wanted.push((hop.epoch, fallback));
+        wanted.push((hop.id.epoch, standbys));
     }
     wanted
+}
+
+/// The choice of one hop's standbys.
+#[derive(Clone, Copy)]
+struct Cover<'a> {
+    now: Time,
+    shared: &'a Shared,
+    progress: &'a Progress<'a>,
+    context: Context<'a>,
+    index: usize,
+    hop: &'a Replica,
+}
+
+impl Cover<'_> {
+    /// Copies that the session has already, of the whole hop or of both sides of its tap.
+    fn kept(&self) -> Option<Vec<Chosen>> {
+        let halves =
+            || self.hop.span.split(self.hop.tap?).into_iter().map(|part| self.copy_of(part)).collect();
+        let whole = self.copy_of(self.hop.span);
+        let is_as_it_is = |it: &Chosen| self.replica(it).is_some_and(|replica| replica.span == it.span);
+        if whole.as_ref().is_some_and(is_as_it_is) { None } else { halves() }.or(whole.map(|it| vec![it]))
+    }
+
+    /// Other standbys, and whether it lacks some that it should have. New ones are opened only if losing the hop's peer would otherwise
+    /// mean a pause that a user notices.
+    fn search(&self) -> (Option<Vec<Chosen>>, bool) {
+        let Cover { now, shared, progress, context, index, hop } = *self;
+        let mut choices = Choices::new(now, shared, progress, context);
+        let is_worthwhile = choices.cold_replay_ms(index) > to_ms(shared.lag.pause_worth_a_standby());
+        choices.leave_out(&context.replicas.route[index]);
+        let anchor = context.replicas.hops().next().flatten().and_then(|first| first.advert.coordinates);
+        let fallback = |choices: &Choices<'_>| Some(choices.hops(&choices.planner().fallback(anchor)?));
+        let own = fallback(&choices).filter(|chain| !is_worthwhile || self.can_follow(chain));
+        if own.is_some() || !is_worthwhile {
+            return (own, false);
+        }
+        choices.add_holders(hop.span, Role::Active, false);
+        if !shared.config.strategy.cold_copies {
+            choices.leave_out_cold();
+        }
+        // Where no two holders can replace the hop, standbys have to feed each other, and for that they must compute.
+        let standbys = self.draw(&choices).or_else(|| {
+            choices.leave_out_cold();
+            fallback(&choices)
+        });
+        let is_lacking = standbys.is_none();
+        (standbys, is_lacking)
+    }
+
+    /// New copies, beside one that it may have of either side of its tap.
+    fn draw(&self, choices: &Choices<'_>) -> Option<Vec<Chosen>> {
+        let (model, length) = (&self.shared.cost_model, self.progress.length());
+        let Replica { ref advert, span, tap, .. } = *self.hop;
+        let lottery = Lottery { model, holders: choices.holders(), lost: advert, span, tap, length };
+        let chosen = |(choice, span): (&Choice<'_>, Span)| {
+            let own = self.own(span).find(|it| it.peer() == choice.advert.contact.id);
+            Chosen { epoch: own.map(|it| it.id.epoch), advert: choice.advert.clone(), span }
+        };
+        let half = |part| self.copy_of(part).or_else(|| Some(chosen((lottery.draw_for(part)?, part))));
+        let halves =
+            tap.map(|tap| span.split(tap)).filter(|it| it.iter().any(|&part| self.copy_of(part).is_some()));
+        halves
+            .and_then(|halves| halves.into_iter().map(half).collect())
+            .or_else(|| Some(lottery.draw()?.into_iter().map(chosen).collect()))
+    }
+
+    /// The replica that has come furthest of those that could stand by for just these blocks.
+    fn copy_of(&self, span: Span) -> Option<Chosen> {
+        let length = self.progress.length();
+        let rows = |it: &&Replica| (2 * it.progress(length).0 + it.progress(length).1, it.span == span);
+        let best = self.own(span).filter(|it| !self.is_too_slow(it)).max_by_key(rows)?;
+        Some(Chosen { epoch: Some(best.id.epoch), advert: best.advert.clone(), span })
+    }
+
+    fn own(&self, span: Span) -> impl Iterator<Item = &Replica> {
+        let Cover { shared, context, hop, .. } = *self;
+        context.replicas.iter().filter(move |it| {
+            (it.span == span || it.span.start == span.start && it.is_cold_copy())
+                && it.peer() != hop.peer()
+                && it.provenance.is_clean()
+                && it.advert.state == PeerState::Serving
+                && it.advert.span.covers(span)
+                && !shared.detector.is_suspect(it.peer())
+                && !context.excluded.contains(&it.peer())
+                && (it.is_granted() || !shared.discovery.membership().is_reported_down(it.peer()))
+        })
+    }
+
+    /// Whether a copy would take long to catch up, and far longer than the hop's own peer would.
+    fn is_too_slow(&self, copy: &Replica) -> bool {
+        let length = self.progress.length();
+        let [its_ms, usual_ms] = [copy, self.hop].map(|it| {
+            self.shared.cost_model.load(&it.advert).cost.rows_ms(
+                copy.span,
+                0,
+                length - copy.progress(length).1,
+            )
+        });
+        its_ms > to_ms(RISKY_PAUSE).max(SLOWEST_COPY * usual_ms)
+    }
+
+    /// Whether each standby of a chain would keep up: it reads the route itself, or a standby that is warm.
+    fn can_follow(&self, chain: &[Chosen]) -> bool {
+        let is_fed = |pair: &[Chosen]| {
+            self.replica(&pair[0]).zip(self.replica(&pair[1])).is_some_and(|(source, reader)| {
+                let reads_route = self.context.replicas.hop_with_rows_at(reader.span.start).is_some();
+                reads_route && reader.provenance.is_clean() || source.is_warm(self.progress.length())
+            })
+        };
+        let mut standbys = chain.iter().filter_map(|it| self.replica(it)).filter(|it| !it.is_active());
+        chain.windows(2).all(is_fed) && !standbys.any(|it| self.is_too_slow(it))
+    }
+
+    fn replica(&self, chosen: &Chosen) -> Option<&Replica> {
+        self.context.replicas.get(chosen.epoch?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::pipeline::testing::*;
+
+    impl Rig {
+        /// Plans its standbys, and gives each one's peer and blocks, and the peer that it is to read.
+        fn standbys(&mut self) -> Vec<(u8, Span, Option<u8>)> {
+            let wanted = wanted(Time::ZERO, &mut self.shared, &progress(), self.pipeline.context());
+            let replicas = &mut self.pipeline.replicas;
+            replicas.set_standbys(Time::ZERO, &mut self.shared, &progress(), wanted);
+            let name = |it: &Replica| it.peer().0[0];
+            let standbys = replicas.iter().filter(|it| !it.is_active());
+            standbys.map(|it| (name(it), it.span, replicas.source_of(it).map(name))).collect()
+        }
+    }
+
+    #[test]
+    fn both_standbys_of_a_hop_that_nobody_else_holds_whole_read_the_route() {
+        let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
+        assert_eq!(rig.standbys(), [(2, FRONT, None), (3, BACK, Some(1))]);
+    }
+
+    #[test]
+    fn without_the_tap_the_second_reads_the_first() {
+        let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
+        rig.replica(1).tap = None;
+        assert_eq!(rig.standbys(), [(2, FRONT, None), (3, BACK, Some(2))]);
+    }
+
+    #[test]
+    fn a_hop_on_a_very_fast_peer_has_a_standby_if_only_slow_ones_could_replace_it() {
+        let fast = |name| {
+            let mut advert = holder(name, ALL);
+            (advert.link.up_mbit, advert.load.cost.position_ms) = (10_000.0, 0.001);
+            advert
+        };
+        let counts = [fast(2), holder(2, ALL)].map(|other| Rig::new([fast(1), other], &[1]).standbys().len());
+        assert_eq!(counts, [0, 1]);
+    }
+
+    #[test]
+    fn a_lost_standby_is_replaced_at_once_and_the_next_after_a_rest() {
+        let mut standbys = Standbys::default();
+        let dues = [100, 200].map(|ms| {
+            standbys.on_planned();
+            standbys.on_missing(at(ms));
+            standbys.due()
+        });
+        assert_eq!(dues, [Some(at(100)), Some(at(100) + STANDBY_RETRY)]);
+    }
 }

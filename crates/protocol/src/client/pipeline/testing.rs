@@ -27,7 +27,7 @@ impl Rig {
     /// Makes new replicas on these peers the target.
     pub fn aim_at(&mut self, target: &[u8]) {
         let chain = self.chain(target);
-        self.pipeline.replicas.aim_at(&mut self.shared, SESSION, chain);
+        self.pipeline.replicas.aim_at(Time::ZERO, &mut self.shared, &progress(), chain);
     }
 
     /// Makes new replicas on these peers the route, and has them be in step.
@@ -41,7 +41,7 @@ impl Rig {
     /// Gives the route's last hop standbys on these peers, which have yet to be asked.
     pub fn cover(&mut self, standbys: &[u8]) {
         let wanted = vec![(self.pipeline.route().last().unwrap().epoch, Some(self.chain(standbys)))];
-        self.pipeline.replicas.set_standbys(&mut self.shared, SESSION, wanted);
+        self.pipeline.replicas.set_standbys(Time::ZERO, &mut self.shared, &progress(), wanted);
     }
 
     pub fn replica(&mut self, name: u8) -> &mut Replica {
@@ -76,6 +76,7 @@ impl Rig {
             queue_ms,
             source_silent_ms: 0,
             has_mismatch: false,
+            has_tap: true,
             load: Load::default(),
         };
         let message = Message::Status(Box::new(status));

@@ -29,6 +29,7 @@ pub(super) trait Link {
 pub(super) struct Place {
     pub epoch: u32,
     pub span: Span,
+    pub tap: Option<u16>,
     /// In the one that the user was last shown.
     pub is_in_route: bool,
     /// The source that it was last told to read.
@@ -45,19 +46,19 @@ pub(super) fn may_reach_client(link: &impl Link) -> bool {
 /// Whether `reader` must wait before it reads `source`, whose rows could otherwise get through it into the route unseen.
 pub(super) fn would_expose_route<L: Link>(all: &[L], reader: &L, source: &L) -> bool {
     let mut hops = all.iter().map(L::place).filter(|it| it.is_in_route);
-    is_exposure(reader, source) && hops.any(|hop| is_adrift_behind(all, hop, reader.place().span))
+    is_exposure(reader, source) && hops.any(|hop| is_adrift_behind(all, hop, reader.place()))
 }
 
 /// Notes that a `reader` is being told to read a new source, and whom that one's rows can reach from now on.
 pub(super) fn on_rewired<L: Link>(all: &mut [L], reader: u32, source: u32) {
     let Some((link, of_source)) = find(all, reader).zip(find(all, source)) else { return };
-    let (span, is_exposure, of_source) =
-        (link.place().span, is_exposure(link, of_source), of_source.provenance());
+    let (upstream, is_exposure, of_source) =
+        (link.place(), is_exposure(link, of_source), of_source.provenance());
     for index in 0..all.len() {
         let place = all[index].place();
         if place.epoch == reader {
             all[index].provenance_mut().on_rewired(source, of_source);
-        } else if is_exposure && is_adrift_behind(all, place, span) {
+        } else if is_exposure && is_adrift_behind(all, place, upstream) {
             all[index].provenance_mut().disown();
         }
     }
@@ -92,11 +93,12 @@ fn is_exposure<L: Link>(reader: &L, source: &L) -> bool {
     reader.provenance().is_trusted() && !source.provenance().is_trusted()
 }
 
-/// Whether a replica comes after these `blocks`, and may be reading a source that cannot be traced: one that it has been told to
+/// Whether a replica comes after the tap or the end of one `upstream`, and may be reading a source that cannot be traced: one that it has been told to
 /// leave, one that has been closed, or for a hop of the route one that is outside it.
-fn is_adrift_behind(all: &[impl Link], place: Place, blocks: Span) -> bool {
+fn is_adrift_behind(all: &[impl Link], place: Place, upstream: Place) -> bool {
     let is_traced = |source| find(all, source).is_some_and(|it| !place.is_in_route || it.place().is_in_route);
-    blocks.end <= place.span.start && (place.is_leaving_source || !place.source.is_none_or(is_traced))
+    upstream.tap.unwrap_or(upstream.span.end) <= place.span.start
+        && (place.is_leaving_source || !place.source.is_none_or(is_traced))
 }
 
 /// Ties each replica to its source if that passes on the rows of one that the user has not seen.
@@ -141,7 +143,10 @@ mod tests {
         let hop = |epoch: u32| {
             let span = Span::new(epoch as u16 % 3, epoch as u16 % 3 + 1);
             let source = epoch.checked_sub(1).filter(|_| epoch < 3);
-            Hop(Place { epoch, span, is_in_route: false, source, is_leaving_source: false }, Provenance::NEW)
+            Hop(
+                Place { epoch, span, tap: None, is_in_route: false, source, is_leaving_source: false },
+                Provenance::NEW,
+            )
         };
         let mut all: Vec<_> = (0..6).map(hop).collect();
         show(&mut all, [0, 1, 2]);

@@ -34,6 +34,8 @@ pub(super) struct Replica {
     pub id: ReplicaId,
     pub advert: Arc<Advert>,
     pub span: Span,
+    /// See [`Open::tap`].
+    pub tap: Option<u16>,
     pub phase: Phase,
     pub purpose: Purpose,
     parent: Option<Parent>,
@@ -41,6 +43,8 @@ pub(super) struct Replica {
     received: u32,
     computed: u32,
     seen_length: u32,
+    /// It is a standby that is sent its inputs as they are made, whether or not it computes them.
+    is_following: bool,
     /// The same two figures as it gave them, without what the client has inferred since.
     reported: (u32, u32),
     /// The client has sent it the rows before this one, and by now it must have them or be getting them again.
@@ -94,6 +98,7 @@ impl Link for Replica {
         Place {
             epoch: self.id.epoch,
             span: self.span,
+            tap: self.tap,
             is_in_route: self.purpose == Purpose::Route,
             source: self.source(),
             is_leaving_source: self.exchange.is_leaving_source(),
@@ -127,12 +132,14 @@ impl Replica {
             id,
             advert,
             span,
+            tap: None,
             phase: Phase::Cached,
             purpose: Purpose::Idle,
             parent,
             received: positions,
             computed: positions,
             seen_length: 0,
+            is_following: false,
             reported: (0, 0),
             owed_until: 0,
             reused: 0,
@@ -145,6 +152,38 @@ impl Replica {
             readers: Readers::default(),
             delays: Delays::default(),
         }
+    }
+
+    /// Its [`progress`](Self::progress), however long the session has become.
+    pub fn reach(&self) -> (u32, u32) {
+        let is_ready = self.phase == Phase::Ready;
+        let reach = |rows, keeps_up| if keeps_up { u32::MAX } else { rows };
+        (reach(self.received, is_ready || self.is_following), reach(self.computed, is_ready))
+    }
+
+    /// Expects no more of its parent than that one's [`reach`](Self::reach).
+    pub fn within(self, (received, computed): (u32, u32)) -> Replica {
+        Replica { received: self.received.min(received), computed: self.computed.min(computed), ..self }
+    }
+
+    /// Whether it has computed none of its inputs, so that its peer could take them through any blocks that begin there.
+    pub fn is_cold_copy(&self) -> bool {
+        let has_been_active = self.exchange.last().is_some() && !self.was_standby();
+        self.received > 0
+            && self.computed == 0
+            && !self.is_active()
+            && !has_been_active
+            && self.phase != Phase::Ready
+    }
+
+    /// Closes a cold copy, and gives its inputs to a new replica of another `span`.
+    pub fn reshaped(self, now: Time, shared: &mut Shared, id: ReplicaId, span: Span, length: u32) -> Replica {
+        self.close(now, shared, true);
+        let positions = self.progress(length).0.min(length - 1);
+        let own = Parent { id: self.id, positions, is_kept: false };
+        let parent = if self.phase == Phase::Cached { self.parent } else { Some(own) };
+        let child = Replica::new(id, self.advert, span, parent).within((positions, 0));
+        Replica { provenance: self.provenance.of_child(), ..child }
     }
 
     /// Whether its peer turned out to have much less of its parent's KV cache than was hoped.
@@ -196,8 +235,9 @@ impl Replica {
 
     /// The inputs that it is believed to have, and the positions that it has computed, now that the session is `length` long.
     pub fn progress(&self, length: u32) -> (u32, u32) {
-        let since = if self.phase == Phase::Ready { length.saturating_sub(self.seen_length) } else { 0 };
-        ((self.received + since).min(length), (self.computed + since).min(length))
+        let (is_ready, since) = (self.phase == Phase::Ready, length.saturating_sub(self.seen_length));
+        let by_now = |rows: u32, keeps_up| if keeps_up { rows + since } else { rows }.min(length);
+        (by_now(self.received, is_ready || self.is_following), by_now(self.computed, is_ready))
     }
 
     /// Whether the replica `source` stands for its input at `position`, if it has that.
@@ -223,10 +263,16 @@ impl Replica {
         self.received > 0 || self.phase == Phase::Ready
     }
 
+    /// Whether others can read the rows of a boundary from it.
+    pub fn has_rows_at(&self, boundary: u16) -> bool {
+        self.span.end == boundary || self.tap == Some(boundary)
+    }
+
     /// Stops assuming that it keeps up.
     pub fn fall_behind(&mut self, length: u32) {
-        if self.phase == Phase::Ready {
+        if self.phase == Phase::Ready || self.is_following {
             ((self.received, self.computed), self.phase) = (self.progress(length), Phase::CatchingUp);
+            self.is_following = false;
         }
     }
 
@@ -322,8 +368,10 @@ impl Replica {
     }
 
     /// The token with which `reader` may subscribe to it.
-    pub fn capability(&self, shared: &Shared, reader: NodeId) -> u64 {
-        shared.secret.of_replica(self.id).capability_of(reader, self.readers.generation(reader))
+    pub fn capability(&self, shared: &Shared, reader: &Replica) -> u64 {
+        let (secret, peer) = (shared.secret.of_replica(self.id), reader.peer());
+        let capability = secret.capability_of(peer, self.readers.generation(peer));
+        if self.tap == Some(reader.span.start) { capability ^ secret.tap_mask(peer) } else { capability }
     }
 
     /// Takes back the token of a `reader` that has left the session.
@@ -414,6 +462,8 @@ impl Replica {
         if reply == Reply::Answer {
             self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS >= length);
         }
+        self.tap.take_if(|_| !status.has_tap);
+        self.is_following = self.purpose == Purpose::Standby && status.received + READY_ROWS >= length;
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.

@@ -280,8 +280,7 @@ impl Session {
             is_reusable
                 && match replica.purpose {
                     _ if is_unstarted => replica.inherited().is_some(),
-                    Purpose::Route => true,
-                    Purpose::Standby => self.inherited > 0,
+                    Purpose::Route | Purpose::Standby => true,
                     Purpose::Target | Purpose::Idle => false,
                 }
         });

@@ -1,5 +1,6 @@
 //! One replica on its peer: a cursor that moves through the input log and extends the output log.
 
+mod heritage;
 mod inputs;
 mod outputs;
 mod streams;
@@ -10,6 +11,7 @@ use relay_model::{ModelInfo, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+pub(super) use self::heritage::Heritage;
 use self::streams::{Inlet, Ring};
 pub(super) use self::streams::{Reader, ReaderKey};
 use super::kv_store::Standing;
@@ -46,8 +48,12 @@ pub(super) struct Replica {
     pub promise: Promise,
     /// It must not compute yet, as older sessions may be about to come back.
     pub is_on_probation: bool,
+    /// It is a standby for which no KV cache is spare, so it only keeps its inputs.
+    pub is_cold: bool,
     pub inputs: ActivationLog,
     pub outputs: ActivationLog,
+    /// The rows at its [`Open::tap`], unless they have been given up.
+    tapped: Option<ActivationLog>,
     /// Positions in the KV cache, or in the batch under way.
     pub begun: u32,
     pub computed: u32,
@@ -92,8 +98,10 @@ impl Replica {
             lease: Lease::new(now),
             promise: Promise::new(spec.demand.into(), 0),
             is_on_probation: false,
+            is_cold: false,
             inputs: ActivationLog::new(model, open.span.start, 0..open.limit),
             outputs: ActivationLog::new(model, open.span.end, open.outputs_from..open.limit),
+            tapped: open.tap.map(|tap| ActivationLog::new(model, tap, 0..open.limit)),
             begun: 0,
             computed: 0,
             stepped: now,
@@ -117,30 +125,6 @@ impl Replica {
         (self.client, self.source_ip)
     }
 
-    /// How many of its positions a new replica can start from, if the two have `common` tokens.
-    pub fn reusable(&self, open: &Open, common: u32) -> u32 {
-        // Outputs that the child must send have to be in its log.
-        let has_outputs = self.outputs.base() == open.outputs_from;
-        let most = common.min(open.limit - 1).min(if has_outputs { u32::MAX } else { open.outputs_from });
-        match self.open.span == open.span {
-            true if most >= self.begun && self.begun == self.computed => self.computed,
-            true => most.min(self.computed) / PAGE_POSITIONS * PAGE_POSITIONS,
-            false => 0,
-        }
-    }
-
-    /// Starts from the first `positions` of a parent's logs.
-    pub fn inherit(&mut self, mut inputs: ActivationLog, mut outputs: ActivationLog, positions: u32) {
-        for log in [&mut inputs, &mut outputs] {
-            log.truncate(positions);
-            log.set_limit(self.open.limit);
-        }
-        if outputs.base() == self.outputs.base() {
-            self.outputs = outputs;
-        }
-        (self.inputs, self.begun, self.computed) = (inputs, positions, positions);
-    }
-
     /// Follows a spec that is no older than the last.
     pub fn obey(&mut self, now: Time, out: &mut Out, spec: ReplicaSpec) {
         let mut old = std::mem::replace(&mut self.spec, ReplicaSpec { open: None, ..spec });
@@ -152,13 +136,19 @@ impl Replica {
         }
         let length = self.spec.demand.length;
         self.acknowledged = self.acknowledged.max(length);
-        self.report_at = (self.computed + DECODE_ROWS < length).then_some(length);
+        self.is_cold &= self.spec.role == Role::Standby;
+        self.report_at = (self.caught_up() + DECODE_ROWS < length).then_some(length);
         self.follow_spec(now, out, &old);
         let own = (self.client, self.spec.id);
         match self.spec.copy {
-            Some(copy) => self.add_reader(now, own, copy),
+            Some(copy) => self.add_reader(now, own, copy, false),
             None => self.readers.retain(|reader| reader.key != own),
         }
+    }
+
+    /// Lets a cold standby compute. Its client is told, since its inputs then serve no other span.
+    pub fn warm(&mut self) {
+        (self.is_cold, self.report_at) = (false, Some(self.computed + 1));
     }
 
     /// Whether it has many activations yet to receive, of a session that is `length` long.
@@ -182,6 +172,7 @@ impl Replica {
             queue_ms: queue_ms as u32,
             source_silent_ms: self.source_silence(now).as_millis().try_into().unwrap_or(u32::MAX),
             has_mismatch: self.has_mismatch,
+            has_tap: self.tapped.is_some(),
             load,
         }))
     }
@@ -256,7 +247,23 @@ impl Replica {
     pub fn saved_rows(&self) -> u32 {
         let items = |it: &Sampler| it.history.tokens.len() + it.sampling.logit_bias.len();
         let sampler_rows = self.spec.sampler.as_ref().map_or(0, items) / SAMPLER_ITEMS_PER_ROW;
-        self.inputs.saved() + self.outputs.saved() + sampler_rows as u32
+        self.inputs.saved() + self.outputs.saved() + self.tapped_rows() + sampler_rows as u32
+    }
+
+    /// The same once it has caught up.
+    pub fn claimed_rows(&self) -> u32 {
+        let logs = 1 + u32::from(self.tapped.is_some() && !self.is_cold);
+        self.saved_rows().max(logs * self.demand().length)
+    }
+
+    /// The positions that its KV cache will have once it has caught up.
+    pub fn claimed_positions(&self) -> u32 {
+        if self.is_cold { self.begun } else { self.demand().length }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let logs = [&self.inputs, &self.outputs].into_iter().chain(&self.tapped);
+        Footprint::of::<Replica>(1) + logs.map(ActivationLog::footprint).sum()
     }
 
     pub fn class(&self) -> Class {
@@ -290,15 +297,19 @@ impl Replica {
         let source = self.spec.source.take();
         self.unsubscribe(now, out, source.as_ref());
         (self.readers, self.revoked, self.ring, self.spec.sampler) = Default::default();
-        self.inputs.truncate(self.begun);
-        self.inputs.forget_before(self.begun);
-        self.inputs.shrink();
-        self.outputs.shrink();
+        if self.spec.role == Role::Active {
+            self.inputs.truncate(self.begun);
+            self.inputs.forget_before(self.begun);
+        }
+        [&mut self.inputs, &mut self.outputs]
+            .into_iter()
+            .chain(&mut self.tapped)
+            .for_each(ActivationLog::shrink);
     }
 
     /// Inputs that it may compute now.
     pub fn backlog(&self) -> u32 {
-        let allowed = if self.is_on_probation {
+        let allowed = if self.is_on_probation || self.is_cold {
             0
         } else if self.open.span.start == 0 {
             self.acknowledged.saturating_add(self.open.window.min(WIDEST_WINDOW))
@@ -329,7 +340,11 @@ impl Replica {
         let start = self.begun;
         self.begun += positions;
         let values = Floats::from_slice(self.inputs.values(start, positions));
-        Job { sampler: self.sampler(), ..Job::new(self.slot, self.open.span, start, positions, values) }
+        Job {
+            sampler: self.sampler(),
+            tap: self.tap(),
+            ..Job::new(self.slot, self.open.span, start, positions, values)
+        }
     }
 
     /// Only the session's newest position is worth sampling.
@@ -350,6 +365,11 @@ impl Replica {
                 self.outputs.push(self.inputs.prefix_at(position), row);
             }
         }
+        if let Some(log) = &mut self.tapped {
+            for (position, row) in (job.start..).zip(job.tapped.chunks(width)) {
+                log.push(self.inputs.prefix_at(position), row);
+            }
+        }
         (self.computed, self.stepped) = (self.computed + job.positions, now);
         if let Some(token) = job.token {
             self.forward(now, out, token);
@@ -359,6 +379,12 @@ impl Replica {
 
     /// Whether the client should be sent a status now, unasked.
     pub fn take_report(&mut self, has_computed: bool) -> bool {
-        self.report_at.take_if(|at| self.computed >= *at).is_some() || has_computed && self.spec.is_traced
+        let caught_up = self.caught_up();
+        self.report_at.take_if(|at| caught_up >= *at).is_some() || has_computed && self.spec.is_traced
+    }
+
+    /// The length of a session that it would be keeping up with.
+    fn caught_up(&self) -> u32 {
+        if self.is_cold { self.inputs.end() + BACKGROUND_ROWS } else { self.computed }
     }
 }

@@ -1,4 +1,4 @@
-//! Who reads a replica's outputs, and how much of them each may have.
+//! Who reads a replica's outputs and its tap, and how much of them each may have.
 
 use std::cmp::Reverse;
 
@@ -6,6 +6,7 @@ use relay_model::PAGE_POSITIONS;
 
 use super::Replica;
 use super::streams::{Reader, ReaderKey, Ring};
+use crate::activation_log::ActivationLog;
 use crate::feed::{DECODE_ROWS, Feed};
 use crate::keys::MOST_REVOKED;
 use crate::limits::LEASE;
@@ -20,8 +21,37 @@ const MOST_READERS: usize = 8;
 const MOST_URGENT_PASSES: u64 = 8;
 
 impl Replica {
-    /// Whether `node` may read it with this token.
-    pub fn admits(&self, node: NodeId, capability: u64) -> bool {
+    /// The boundary inside its span whose rows it has.
+    pub(super) fn tap(&self) -> Option<u16> {
+        self.open.tap.filter(|_| self.tapped.is_some())
+    }
+
+    pub fn tapped_rows(&self) -> u32 {
+        self.tapped.as_ref().map_or(0, ActivationLog::saved)
+    }
+
+    pub fn give_up_tap(&mut self) {
+        self.tapped = None;
+        self.readers.retain(|reader| !reader.is_tap);
+    }
+
+    /// The log that the reader at `index` reads.
+    pub fn log(&self, index: usize) -> &ActivationLog {
+        self.readers[index].log(&self.outputs, &self.tapped)
+    }
+
+    /// That reader's feed, and the same log.
+    pub fn stream(&mut self, index: usize) -> (&mut Feed, &ActivationLog) {
+        let reader = &mut self.readers[index];
+        let log = reader.log(&self.outputs, &self.tapped);
+        (&mut reader.feed, log)
+    }
+
+    /// Whether `node` may have what it asks for.
+    pub fn admits(&self, node: NodeId, subscribe: &Subscribe) -> bool {
+        let mask =
+            if self.open.tap == Some(subscribe.boundary) { self.open.secret.tap_mask(node) } else { 0 };
+        let capability = subscribe.capability ^ mask;
         self.open.secret.is_capability(node, capability) && !self.revoked.contains(&capability)
     }
 
@@ -38,10 +68,12 @@ impl Replica {
     /// Takes a subscription whose capability has been checked.
     pub fn on_subscribe(&mut self, now: Time, out: &mut Out, from: NodeId, subscribe: &Subscribe) {
         let (key, Subscription { serial, .. }) = ((from, subscribe.reader), subscribe.subscription);
-        let mut next = 0;
+        let (mut next, is_tap) = (0, self.tap() == Some(subscribe.boundary));
         // A reader that needs rows which are never kept would see a gap in each answer, and ask again for ever.
-        if subscribe.boundary == self.open.span.end && subscribe.subscription.from >= self.outputs.base() {
-            self.add_reader(now, key, subscribe.subscription);
+        if is_tap
+            || subscribe.boundary == self.open.span.end && subscribe.subscription.from >= self.outputs.base()
+        {
+            self.add_reader(now, key, subscribe.subscription, is_tap);
             let Some(reader) = self.readers.iter().find(|reader| reader.key == key) else { return };
             next = reader.feed.next;
         } else if subscribe.boundary == 0 {
@@ -78,7 +110,7 @@ impl Replica {
     }
 
     /// Starts or renews a stream. One that would overdraw its ration ends instead, until it is asked for again.
-    pub(super) fn add_reader(&mut self, now: Time, key: ReaderKey, subscription: Subscription) {
+    pub(super) fn add_reader(&mut self, now: Time, key: ReaderKey, subscription: Subscription, is_tap: bool) {
         let is_renewal = self.readers.iter().any(|it| it.key == key && it.feed.serial == subscription.serial);
         if !is_renewal
             && !self.rations.allows(key.0, subscription.from, self.outputs.end(), self.lease.age(now))
@@ -99,13 +131,13 @@ impl Replica {
         // The client waits for the first row alone, and suspects a peer from which nothing comes.
         let feed = Feed::new(subscription);
         let feed = if key.0 == self.client { feed.starting_slowly() } else { feed };
-        self.readers.push(Reader { key, feed, expires: now + LEASE, queued: None });
+        self.readers.push(Reader { key, feed, is_tap, expires: now + LEASE, queued: None });
     }
 
     /// The class in which the bulk for the reader at `index` waits for the uplink.
     pub fn uplink_class(&self, index: usize) -> Class {
         let feed = &self.readers[index].feed;
-        if self.is_repeat(index) || self.is_wasteful() && feed.backlog(&self.outputs) > PAGE_POSITIONS {
+        if self.is_repeat(index) || self.is_wasteful() && feed.backlog(self.log(index)) > PAGE_POSITIONS {
             Class::Background
         } else {
             feed.class

@@ -1,5 +1,6 @@
 //! The ends of a replica's streams: the one that it reads, and those that read it.
 
+use crate::activation_log::ActivationLog;
 use crate::feed::Feed;
 use crate::server::out::Out;
 use crate::{Class, Message, NodeId, ReplicaId, Rows, Spent, Time};
@@ -37,9 +38,22 @@ pub(super) enum Watch {
 pub(in crate::server) struct Reader {
     pub key: ReaderKey,
     pub feed: Feed,
+    /// It reads the tap, and not the outputs.
+    pub is_tap: bool,
     pub expires: Time,
     /// The class in which it waits for the uplink.
     pub queued: Option<Class>,
+}
+
+impl Reader {
+    /// Which of a replica's logs it reads.
+    pub(super) fn log<'a>(
+        &self,
+        outputs: &'a ActivationLog,
+        tapped: &'a Option<ActivationLog>,
+    ) -> &'a ActivationLog {
+        if self.is_tap { tapped.as_ref().expect("a tap's readers go with it") } else { outputs }
+    }
 }
 
 /// The reader's node and replica. The client reads under the name of the replica that it copies.

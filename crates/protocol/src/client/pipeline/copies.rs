@@ -1,0 +1,184 @@
+//! Which holders are given copies of a hop's inputs. It is a pure function.
+//!
+//! When the hop's peer is lost, all its sessions call on their standbys at once. So this finds the shortest pause within which the
+//! holders could take over that whole *herd*, and draws among those that would have a part in it. Each session has its own draws.
+
+use crate::client::planner::Choice;
+use crate::health::CostModel;
+use crate::limits::{LONGEST_REPAIR, NOTABLE_PAUSE, SAVED_ROWS_PER_POSITION};
+use crate::spec::{COPIES_FILL, STANDBYS_FILL};
+use crate::time::to_ms;
+use crate::{Advert, Coordinates, Span};
+
+/// A herd is spread over at least this many holders where there are so many, since one of them may be away at the loss.
+const FEWEST_HEIRS: usize = 3;
+/// A failover to another region costs this many round trips there: the switch, and the first tokens.
+const DETOUR_ROUND_TRIPS: f32 = 4.0;
+
+pub(super) struct Lottery<'a, 'b> {
+    pub model: &'a CostModel,
+    pub holders: &'b [Choice<'a>],
+    /// The hop's peer, its blocks and its tap.
+    pub lost: &'a Advert,
+    pub span: Span,
+    pub tap: Option<u16>,
+    pub length: u32,
+}
+
+/// A holder that could take over some blocks in time.
+struct Heir<'a, 'b> {
+    choice: &'b Choice<'a>,
+    /// For how many of the herd's positions.
+    positions: f32,
+    weight: f32,
+}
+
+impl<'a, 'b> Lottery<'a, 'b> {
+    /// A holder for the whole hop, which saves a stream, or else one for each side of its tap.
+    pub fn draw(&self) -> Option<Vec<(&'b Choice<'a>, Span)>> {
+        let halves = self.tap.map(|tap| self.span.split(tap).to_vec());
+        let drawn = self.draw_among(&Vec::from_iter([vec![self.span]].into_iter().chain(halves)))?;
+        Some(match drawn[..] {
+            [(front, _), (back, _)] if std::ptr::eq(front, back) => vec![(front, self.span)],
+            _ => drawn,
+        })
+    }
+
+    /// A holder for one `part` of the hop.
+    pub fn draw_for(&self, part: Span) -> Option<&'b Choice<'a>> {
+        Some(self.draw_among(&[vec![part]])?[0].0)
+    }
+
+    /// Takes the first of some `ways` to divide the hop that is as quick as any.
+    fn draw_among(&self, ways: &[Vec<Span>]) -> Option<Vec<(&'b Choice<'a>, Span)>> {
+        let spare = self.model.load(self.lost).spare_positions;
+        let herd = self.lost.cache_positions.saturating_sub(spare).max(self.length) as f32;
+        let mut pause_ms = to_ms(NOTABLE_PAUSE);
+        loop {
+            let heirs = |way: &Vec<Span>| Vec::from_iter(way.iter().map(|&part| self.heirs(part, pause_ms)));
+            let heirs = Vec::from_iter(ways.iter().map(heirs));
+            let count = heirs.iter().filter_map(|way| way.iter().map(Vec::len).min()).max()?;
+            let spread = count.clamp(1, FEWEST_HEIRS) as f32;
+            let part = |heir: &Heir<'_, '_>| (spread * heir.positions / herd).min(1.0);
+            let taken = |way: &[Vec<Heir<'_, '_>>]| {
+                way.iter().map(|it| it.iter().map(part).sum::<f32>()).fold(spread, f32::min)
+            };
+            let (way, heirs) = ways.iter().zip(&heirs).min_by(|a, b| taken(b.1).total_cmp(&taken(a.1)))?;
+            if taken(heirs) >= spread || is_longest(pause_ms) {
+                return way.iter().zip(heirs).map(|(&part, heirs)| Some((winner(heirs)?, part))).collect();
+            }
+            pause_ms *= 2.0;
+        }
+    }
+
+    fn heirs(&self, part: Span, pause_ms: f32) -> Vec<Heir<'a, 'b>> {
+        let is_fit = |it: &&Choice<'_>| it.span.covers(part) && it.doubt == 0.0 && it.stuck_ms == 0.0;
+        self.holders.iter().filter(is_fit).filter_map(|it| self.heir(it, part, pause_ms)).collect()
+    }
+
+    fn heir(&self, choice: &'b Choice<'a>, part: Span, pause_ms: f32) -> Option<Heir<'a, 'b>> {
+        let (advert, load, length) = (choice.advert, self.model.load(choice.advert), self.length as f32);
+        let (here, there, cache) = (self.lost.coordinates, advert.coordinates, advert.cache_positions as f32);
+        let detour_ms = DETOUR_ROUND_TRIPS * Coordinates::far_ms(here, there)
+            + length * self.model.far_paths.row_ms(here, there);
+        if detour_ms >= pause_ms {
+            return None;
+        }
+        let block_ms = self.model.predict(advert, self.length, 0.0).row_per_block.max(f32::EPSILON);
+        // Other sessions have other taps, and call on all of the hop's blocks that it holds.
+        let in_time = (pause_ms - detour_ms) / (block_ms * f32::from(choice.span.len()));
+        let rooms = [(STANDBYS_FILL - load.cache_share) * cache, in_time];
+        let [warm, cold] = rooms.map(|positions| if positions >= length { positions } else { 0.0 });
+        let most_rows = SAVED_ROWS_PER_POSITION as f32 * cache;
+        // As a last resort, one whose memory is full may make room at the cost of a client that has more than its share.
+        let free_rows = ((COPIES_FILL - load.rows_share) * most_rows).max(if is_longest(pause_ms) {
+            length
+        } else {
+            0.0
+        });
+        let spare = (load.spare_positions as f32).min(cache);
+        let positions = (warm + cold).min(spare).min(free_rows);
+        // One that holds more of the hop is needed for its longer parts.
+        let fit = f32::from(part.len()) / f32::from(choice.span.len());
+        let weight = fit * fit * (free_rows / most_rows) * (spare / cache) / block_ms;
+        (positions >= length).then_some(Heir { choice, positions, weight })
+    }
+}
+
+fn is_longest(pause_ms: f32) -> bool {
+    pause_ms >= to_ms(LONGEST_REPAIR)
+}
+
+/// Each wins as often as its weight says, and the same one again unless the weights have changed much.
+fn winner<'a, 'b>(heirs: &[Heir<'a, 'b>]) -> Option<&'b Choice<'a>> {
+    let ticket = |heir: &Heir<'_, '_>| -(1.0 - heir.choice.draw).ln() / heir.weight;
+    heirs.iter().min_by(|a, b| ticket(a).total_cmp(&ticket(b))).map(|heir| heir.choice)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::client::pipeline::testing::*;
+    use crate::{Load, Role};
+
+    /// How many of 300 sessions of a peer with all blocks and a `herd` of so many positions give each of some `others` a copy.
+    fn copies(herd: u32, others: impl IntoIterator<Item = Advert>) -> BTreeMap<u8, u32> {
+        let mut lost = holder(1, ALL);
+        (lost.cache_positions, lost.load.spare_positions) = (herd, 0);
+        let mut rig = Rig::new(others.into_iter().chain([lost.clone()]), &[1]);
+        let mut counts = BTreeMap::new();
+        for salt in 0..300 {
+            rig.pipeline.salt = salt;
+            let mut choices = rig.choices();
+            choices.leave_out(&rig.pipeline.route()[0]);
+            choices.add_holders(ALL, Role::Active, false);
+            let (model, holders, tap) = (&rig.shared.cost_model, choices.holders(), Some(BACK.start));
+            let lottery = Lottery { model, holders, lost: &lost, span: ALL, tap, length: LENGTH };
+            for (choice, _) in lottery.draw().unwrap_or_default() {
+                *counts.entry(choice.advert.contact.id.0[0]).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    fn peers(herd: u32, others: impl IntoIterator<Item = Advert>) -> Vec<u8> {
+        copies(herd, others).into_keys().collect()
+    }
+
+    /// A holder with no KV cache to spare for standbys.
+    fn full(name: u8, span: Span, position_ms: f32) -> Advert {
+        let mut advert = holder(name, span);
+        (advert.load.cache_share, advert.load.cost.position_ms) = (1.0, position_ms);
+        advert
+    }
+
+    #[test]
+    fn holders_get_copies_in_proportion_to_their_speed() {
+        let counts = copies(50_000, [full(2, ALL, 0.05), full(3, ALL, 0.1)]);
+        assert!((175..225).contains(&counts[&2]) && counts[&2] + counts[&3] == 300, "{counts:?}");
+    }
+
+    #[test]
+    fn a_hop_has_one_whole_copy_unless_that_would_put_its_herd_on_too_few_peers() {
+        let halves = || (2..5).flat_map(|name| [holder(name, FRONT), holder(name + 3, BACK)]);
+        let [one, three] =
+            [1, 3].map(|count| peers(20_000, halves().chain((10..10 + count).map(|it| holder(it, ALL)))));
+        assert_eq!((one, three), (vec![2, 3, 4, 5, 6, 7, 10], vec![10, 11, 12]));
+    }
+
+    #[test]
+    fn copies_go_to_another_region_only_if_their_own_would_take_longer_over_the_herd() {
+        let coordinates = Some(Coordinates { point: [200.0, 0.0, 0.0], height: 10.0 });
+        let others = || [full(2, ALL, 0.01), Advert { coordinates, ..holder(3, ALL) }];
+        assert_eq!([LENGTH, 50_000].map(|herd| peers(herd, others())), [vec![2], vec![2, 3]]);
+    }
+
+    #[test]
+    fn a_holder_whose_memory_is_full_is_the_last_resort() {
+        let crammed = Advert { load: Load { rows_share: 1.0, ..holder(2, ALL).load }, ..holder(2, ALL) };
+        assert_eq!(peers(LENGTH, [crammed.clone(), full(3, ALL, 0.1)]), [3]);
+        assert_eq!(peers(LENGTH, [crammed]), [2]);
+    }
+}

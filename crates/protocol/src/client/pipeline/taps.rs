@@ -1,0 +1,65 @@
+//! Where a new replica keeps the rows of a boundary inside its span.
+//!
+//! If few others hold all its blocks, it takes two standbys to replace it. With a tap both read the route itself, so the second does not
+//! depend on the first one's compute and uplink.
+
+use rand::seq::IndexedRandom;
+
+use crate::client::replica::Replica;
+use crate::client::shared::Shared;
+use crate::{Advert, Span};
+
+/// A span needs no tap if this share of the holders of its middle block hold all of it.
+const COMMON_SPAN: f32 = 0.25;
+
+/// The tap for a replica of `span` on the peer of `advert`, in a pipeline that has some of its `own` already.
+pub(super) fn choose(shared: &mut Shared, own: &[Replica], advert: &Advert, span: Span) -> Option<u16> {
+    if !(shared.config.strategy.standbys && shared.config.strategy.taps) {
+        return None;
+    }
+    let others = shared.discovery.membership().holders(span).filter(|it| it.contact.id != advert.contact.id);
+    let others = Vec::from_iter(others.map(|it| it.span));
+    let holders = |start, end| others.iter().filter(|it| it.covers(Span::new(start, end))).count() as f32;
+    let (middle, whole) = (span.start + span.len() / 2, holders(span.start, span.end));
+    if whole >= COMMON_SPAN * holders(middle, middle + 1) {
+        return None;
+    }
+    let gain = |tap| holders(span.start, tap).min(holders(tap, span.end)) - whole;
+    let mut taps =
+        Vec::from_iter((span.start + 1..span.end).map(|tap| (tap, gain(tap))).filter(|it| it.1 > 0.0));
+    // The replicas that it is to replace can stay on as its standbys.
+    let kept = |tap| {
+        let has_rows = |part: &Span| own.iter().any(|it| it.span == *part && it.has_rows());
+        span.split(tap).into_iter().filter(has_rows).count()
+    };
+    let most_kept = taps.iter().map(|it| kept(it.0)).max()?;
+    taps.retain(|it| kept(it.0) == most_kept);
+    // Sessions that all had the best tap would all turn to the same holders.
+    taps.choose_weighted(&mut shared.rng, |it| it.1.powi(3)).ok().map(|it| it.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::client::testing::*;
+
+    /// Those that many sessions choose on a holder of all blocks, beside holders of some `spans`.
+    fn taps(spans: &[Span]) -> Vec<Option<u16>> {
+        let mut shared = Shared::knowing((2..).zip(spans).map(|(name, &span)| holder(name, span)));
+        let taps = BTreeSet::from_iter((0..50).map(|_| choose(&mut shared, &[], &holder(1, ALL), ALL)));
+        taps.into_iter().collect()
+    }
+
+    #[test]
+    fn taps_spread_over_the_boundaries_that_have_a_holder_on_either_side() {
+        assert_eq!(taps(&[Span::new(0, 5), Span::new(3, 8)]), [3, 4, 5].map(Some));
+    }
+
+    #[test]
+    fn there_is_none_where_many_hold_the_whole_span_or_no_two_could_share_it() {
+        assert_eq!(taps(&[ALL, FRONT, BACK]), [None]);
+        assert_eq!(taps(&[Span::new(0, 3), Span::new(3, 6), Span::new(6, 8)]), [None]);
+    }
+}
