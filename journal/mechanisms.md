@@ -117,9 +117,12 @@ Their worth was not measured here. The list is not complete: it leaves out most 
 | Bulk is sized by a batch's true fixed cost | 6fbeb28 | `where_rows_cost_next_to_nothing_a_busy_peer_still_takes_as_many_as_it_may` |
 | Batches are interrupted | 2027ef5 | `a_step_catches_up_with_a_batch_that_has_only_begun_if_that_can_be_interrupted` |
 | Announced replays count in quotes | b53f46d | `a_later_replay_does_not_lengthen_a_quote_and_one_that_is_never_asked_for_is_forgotten` |
-| A cold standby is as crowded as a new peer | ae414d2 | `a_cold_standby_is_as_crowded_in_a_failover_as_a_new_peer` |
+| A standby that lacks its inputs is as crowded as a new peer | ae414d2 | `only_a_standby_that_lacks_its_inputs_is_as_crowded_in_a_failover_as_a_new_peer` |
 | Standbys avoid full caches and uplinks | ae414d2 | `a_standby_avoids_a_full_cache_and_a_full_uplink` |
-| No standby is offered where it would stay cold | 8112bb2 | `no_standby_is_offered_to_a_peer_that_has_no_room_to_keep_it_warm` |
+| No standby that feeds another is offered where it would stay cold | 8112bb2 | `no_standby_that_must_compute_is_offered_to_a_peer_that_has_no_room_to_keep_it_warm` |
+| A hop that few hold whole has a tap | [copies](copies.md) | `both_standbys_of_a_hop_that_nobody_else_holds_whole_read_the_route` |
+| Copies' holders are drawn by lot | [copies](copies.md) | `holders_get_copies_in_proportion_to_their_speed` |
+| A lost standby is replaced at once | [copies](copies.md) | `a_lost_standby_is_replaced_at_once_and_the_next_after_a_rest` |
 | A late peer refuses standbys | 5bf1c9a | `a_late_peer_puts_off_its_standbys_and_takes_no_more_but_still_repairs` |
 | Lossy paths between regions are priced | 83e913c | `a_minority_of_liars_moves_nothing_and_a_majority_only_so_far` |
 | So is the queue of a far last hop's outputs | 83e913c | `a_last_hop_is_avoided_if_its_outputs_would_queue_on_their_way_to_the_client` |

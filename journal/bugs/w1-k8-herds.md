@@ -49,9 +49,12 @@ did letting repairs ask for twice the downlink. Whole runs were also made with e
 inputs kept, and with shorter queues on the uplink. One seed's count swung from 5 to 45 among them, and the two to four seeds that each had could not tell them apart. The same `chats` of 262 peers had no long wait in six
 losses with contexts of 1,100 positions. What is left to try must act before the loss: the cut, or fewer sessions on one rig. Neither was tried again, and nothing was run at full size.
 
-**Test.** `a_herd_resumes_in_time_when_two_peers_must_replace_one` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
+[Taps and copies](../copies.md) do act before the loss, and have mended the first cause: its test, `a_herd_resumes_in_time_when_two_peers_must_replace_one`, now holds on all 40 seeds.
+What is left is a herd whose copies have not filled. They go last on an uplink, and nothing keeps room for them there.
+
+**Test.** `a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.
 
-**Known issue.** When a peer that serves many sessions fails and they have no warm standbys, they can wait 10 to 20 s, or longer over thin links.
-Their tokens stay exact.
+**Known issue.** When a peer that serves many sessions fails before their standbys have been sent their inputs, as happens behind a full uplink, they can wait 10 to 20 s, or longer
+over thin links. Their tokens stay exact.

@@ -8,6 +8,12 @@ const LONG_WAIT: &str = "a session waited too long";
 const HEAVY: &str = include_str!("known_issues/worlds/heavy.toml");
 
 #[test]
+fn a_herd_resumes_in_time_when_two_peers_must_replace_one() {
+    runs(include_str!("known_issues/worlds/herd.toml"))
+        .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+#[test]
 fn a_repair_does_not_try_dead_holders_one_after_another() {
     for run in runs(include_str!("worlds/dead-among-live-holders.toml")).take(12) {
         run.must_not(Breach::LongWait, LONG_WAIT);

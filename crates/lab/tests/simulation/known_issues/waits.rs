@@ -22,8 +22,9 @@ fn long_sessions_resume_in_time_when_their_holders_come_back_empty() {
 // Known issue: journal/bugs/w1-k8-herds.md
 #[test]
 #[should_panic(expected = "a session waited too long")]
-fn a_herd_resumes_in_time_when_two_peers_must_replace_one() {
-    runs(include_str!("worlds/herd.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+fn a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling() {
+    let world = include_str!("worlds/herd.toml").replace("up_mbit = 1000", "up_mbit = 100");
+    runs(&world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
 // Known issue: journal/bugs/k7-cold-replay.md
