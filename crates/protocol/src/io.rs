@@ -124,8 +124,22 @@ pub struct Request {
     pub caller_chooses: bool,
     /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
     pub verified: bool,
+    /// If it is `verified`, blocks that have no second holder are served all the same: see [`Verify::WherePossible`].
+    pub trusts_sole_holders: bool,
     /// How long to wait without progress before giving up. A prefill or a replay that advances is progress.
     pub stall_timeout: Duration,
+}
+
+/// Which of a session's blocks a second peer must confirm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Verify {
+    /// None.
+    #[default]
+    Off,
+    /// All that have a second holder. [`SessionEvent::Unverified`] names the others.
+    WherePossible,
+    /// All. Without a second holder the session is refused, or waits for one.
+    Always,
 }
 
 impl Request {
@@ -141,6 +155,7 @@ impl Request {
             tap: None,
             caller_chooses: false,
             verified: false,
+            trusts_sole_holders: false,
             stall_timeout: Duration::from_secs(600),
         }
     }
@@ -148,6 +163,15 @@ impl Request {
     /// A request for the activations of `prompt` at `boundary`.
     pub fn tap(prompt: Vec<u32>, boundary: u16) -> Request {
         Request { tap: Some(boundary), ..Request::new(prompt, 1, Sampling::default()) }
+    }
+
+    /// The same request, verified to this extent.
+    pub fn verifying(self, verify: Verify) -> Request {
+        Request {
+            verified: verify != Verify::Off,
+            trusts_sole_holders: verify == Verify::WherePossible,
+            ..self
+        }
     }
 
     /// The same request from a user who waits this long, whether in a stall or behind other sessions' prefills. But
@@ -173,8 +197,11 @@ impl Request {
 pub enum SessionEvent {
     /// The chain now in force.
     Route(Vec<(NodeId, Span)>),
-    /// In a verified session, the chain that confirms it. One follows each `Route`.
+    /// In a verified session, the chain that confirms it. One follows each `Route`, unless all blocks are `Unverified`.
     Witness(Vec<(NodeId, Span)>),
+    /// With [`Verify::WherePossible`]: these blocks have no second holder, so nobody confirms them. It comes before any token or
+    /// activation that it concerns, and again when the blocks change. The spans are in order, and none means that all are verified again.
+    Unverified(Vec<Span>),
     /// Two other peers have outvoted this one, and the session has dropped it.
     Liar(NodeId),
     /// The prompt is being prefilled. A first token that takes long is preceded by one of these every few seconds,

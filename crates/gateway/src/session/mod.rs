@@ -163,6 +163,9 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
         SessionEvent::Failed(error) => return Err(error.into()),
         SessionEvent::Route(chain) => chain_notice("route", &chain),
         SessionEvent::Witness(chain) => chain_notice("witness", &chain),
+        SessionEvent::Unverified(spans) => {
+            json!({"event": "unverified", "blocks": Vec::from_iter(spans.iter().map(|it| [it.start, it.end]))})
+        }
         SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
         SessionEvent::Stalled(stall) => {

@@ -182,6 +182,7 @@ pub enum Observation {
 pub enum Progress {
     Route(Vec<(NodeId, Span)>),
     Witness(Vec<(NodeId, Span)>),
+    Unverified(Vec<Span>),
     Liar(NodeId),
     Prefill { done: u32, total: u32 },
     Token { index: u32, id: u32, digest: Digest, spent: Spent },
@@ -198,6 +199,7 @@ impl From<SessionEvent> for Progress {
         match event {
             SessionEvent::Route(chain) => Progress::Route(chain),
             SessionEvent::Witness(chain) => Progress::Witness(chain),
+            SessionEvent::Unverified(spans) => Progress::Unverified(spans),
             SessionEvent::Liar(peer) => Progress::Liar(peer),
             SessionEvent::Progress { done, total } => Progress::Prefill { done, total },
             SessionEvent::Token { index, id, digest, spent } => Progress::Token { index, id, digest, spent },

@@ -166,6 +166,7 @@ impl Director {
         match progress {
             Progress::Route(route) => line.routes.push(enter(route, true)),
             Progress::Witness(route) => line.witnesses.push(enter(route, false)),
+            Progress::Unverified(_) => {}
             Progress::Liar(peer) => line.liars.push((name(&peer), ms)),
             Progress::Prefill { done, total } => {
                 line.notices.push(Notice { ms, kind: NoticeKind::Progress { done, total } })
