@@ -200,7 +200,7 @@ pub enum SessionEvent {
     /// In a verified session, the chain that confirms it. One follows each `Route`, unless all blocks are `Unverified`.
     Witness(Vec<(NodeId, Span)>),
     /// With [`Verify::WherePossible`]: these blocks have no second holder, so nobody confirms them. It comes before any token or
-    /// activation that it concerns, and again when the blocks change. The spans are in order, and none means that all are verified again.
+    /// activation that it concerns, and again if more blocks lose their second holder. The spans are in order, and stay unverified to the session's end.
     Unverified(Vec<Span>),
     /// Two other peers have outvoted this one, and the session has dropped it.
     Liar(NodeId),

@@ -45,6 +45,7 @@ impl Ambushes {
 impl Tap for Ambushes {
     fn request(&mut self, request: &mut Request) {
         request.caller_chooses |= self.options.caller_chooses;
+        request.trusts_sole_holders |= self.options.where_possible;
         if self.options.patient {
             *request = request.clone().waiting_up_to(request.stall_timeout);
         }

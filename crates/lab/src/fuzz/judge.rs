@@ -75,8 +75,14 @@ impl From<Violation> for Problem {
 pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
     let allowance = Allowance::new(scenario, history);
     let violations = check_allowing(scenario, history, &|wait| limit(&allowance, options, wait));
+    let is_excused = |it: &Violation| {
+        let mut own = history.sessions.iter().filter(|session| it.session.as_ref() == Some(&session.id));
+        matches!(it.kind, Breach::WrongToken | Breach::Failed)
+            && own.any(|it| liars::has_trusted_a_liar(history, it))
+    };
+    let violations = violations.expect("the history is this scenario's");
     let mut problems: Vec<_> =
-        violations.expect("the history is this scenario's").into_iter().map(Problem::from).collect();
+        violations.into_iter().filter(|it| !is_excused(it)).map(Problem::from).collect();
     let mut add =
         |symptom, story: Option<String>| problems.extend(story.map(|story| Problem { symptom, story }));
     for route in false_routes(scenario, history) {

@@ -5,7 +5,7 @@ use relay_protocol::{Message, Request, Work};
 
 use super::ambush::Ambushes;
 use super::world::{LONGEST_FAULT_S, pick};
-use crate::history::{Cause, History, Hop, Session};
+use crate::history::{Cause, FaultKind, History, Hop, Ms, Session};
 use crate::link::Nanos;
 use crate::scenario::{Action, Event, Fault, Group, Scenario, Who};
 use crate::sim::{Mischief, Tap};
@@ -71,12 +71,29 @@ pub(super) fn shared_peer(history: &History, session: &Session) -> Option<String
     let is_reborn = |hop: &&Hop| {
         history.peers.iter().any(|line| line.peer == hop.peer && line.cause == Some(Cause::Restart))
     };
+    let is_checked = |hop: &Hop| (hop.start..hop.end).any(|block| !is_unverified(session, block));
     let mut pairs = session.routes.iter().zip(&session.witnesses);
     let hop = pairs.find_map(|(route, witness)| {
-        route
-            .chain
-            .iter()
-            .find(|hop| witness.chain.iter().any(|other| other.peer == hop.peer) && !is_reborn(hop))
+        route.chain.iter().find(|hop| {
+            witness.chain.iter().any(|other| other.peer == hop.peer && is_checked(other))
+                && is_checked(hop)
+                && !is_reborn(hop)
+        })
     })?;
     Some(format!("{} had {} in both of its chains", session.id, hop.peer))
+}
+
+/// Whether a peer lied while the session lasted, and served it blocks that its user knew to be unverified.
+pub(super) fn has_trusted_a_liar(history: &History, session: &Session) -> bool {
+    let lies =
+        history.faults.iter().filter(|it| matches!(it.kind, FaultKind::Lie) && it.ms <= session.ended_ms);
+    let hops = session.routes.iter().flat_map(|route| &route.chain);
+    let mut trusted = hops.filter(|hop| (hop.start..hop.end).any(|block| is_unverified(session, block)));
+    // An earlier turn's lies stay in the KV cache.
+    let since = if session.cached.is_some() { Ms::MIN } else { session.asked_ms };
+    trusted.any(|hop| lies.clone().any(|lie| lie.peer == hop.peer && lie.until_ms >= since))
+}
+
+fn is_unverified(session: &Session, block: u16) -> bool {
+    session.unverified.iter().any(|&([start, end], _)| (start..end).contains(&block))
 }

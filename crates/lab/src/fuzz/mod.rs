@@ -37,6 +37,8 @@ pub struct Options {
     pub ordinary: bool,
     /// In every seed, have all sessions verified, and add liars to the storm.
     pub liars: bool,
+    /// Have verified sessions go on where a block has no second holder, as they do by default in a public swarm.
+    pub where_possible: bool,
     /// In every seed, have timers fire late: see [`sim::Options::late`].
     pub late: bool,
     /// In every seed, simulate the real transport.
@@ -92,6 +94,7 @@ impl Options {
         let flags = [
             (self.ordinary, " --ordinary"),
             (self.liars, " --liars"),
+            (self.where_possible, " --where-possible"),
             (self.late, " --late"),
             (self.real_transport, " --real-transport"),
             (self.caller_chooses, " --caller-chooses"),
@@ -165,7 +168,8 @@ fn weather(scenario: &Scenario, sim_options: &sim::Options, key: Key, options: &
     let mut simulation = Simulation::new(scenario, sim_options).expect("the hashed model always opens");
     simulation.run_until(|simulation| simulation.seconds().is_some());
     let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws(), options);
-    simulation.set_tap(Some(match scenario.expect.verified {
+    // The history does not say whose a single lie was, so one in unverified blocks could not be excused.
+    simulation.set_tap(Some(match scenario.expect.verified && !options.where_possible {
         true => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
         false => Box::new(ambushes),
     }));

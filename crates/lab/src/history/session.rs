@@ -44,6 +44,9 @@ pub struct Session {
     /// If it was verified, the chain that confirmed each of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub witnesses: Vec<Route>,
+    /// The blocks that its user was told are unverified, and when.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unverified: Vec<([u16; 2], Ms)>,
     /// The peers that it dropped for wrong arithmetic, and when.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub liars: Vec<(String, Ms)>,

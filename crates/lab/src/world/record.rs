@@ -166,7 +166,9 @@ impl Director {
         match progress {
             Progress::Route(route) => line.routes.push(enter(route, true)),
             Progress::Witness(route) => line.witnesses.push(enter(route, false)),
-            Progress::Unverified(_) => {}
+            Progress::Unverified(spans) => {
+                line.unverified.extend(spans.iter().map(|it| ([it.start, it.end], ms)))
+            }
             Progress::Liar(peer) => line.liars.push((name(&peer), ms)),
             Progress::Prefill { done, total } => {
                 line.notices.push(Notice { ms, kind: NoticeKind::Progress { done, total } })

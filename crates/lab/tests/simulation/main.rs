@@ -22,6 +22,7 @@ mod routes;
 mod scale;
 mod shards;
 mod shortages;
+mod sole_holders;
 mod stories;
 mod storms;
 mod story;

@@ -37,6 +37,8 @@ pub(super) struct Progress<'a> {
     pub may_start: bool,
     /// The next token is being picked, so the output that it is picked from cannot be taken back.
     pub is_sampling: bool,
+    /// How many chains compute each token.
+    pub chains: u32,
     /// How many tokens the ring may run ahead of the client.
     pub window: u32,
     /// Whether only its stated limit can end it.

@@ -35,6 +35,7 @@ struct World {
     prompt: usize,
     tokens: u32,
     verified: bool,
+    trusts_sole_holders: bool,
     caller_chooses: bool,
     is_patient: bool,
     tap: Option<u16>,
@@ -106,6 +107,7 @@ impl World {
             prompt: *[1, 8, 70, 400, 400].choose(rng).unwrap(),
             tokens,
             verified,
+            trusts_sole_holders: false,
             caller_chooses: rng.random_bool(0.3),
             is_patient: rng.random(),
             tap: rng.random_bool(0.1).then(|| rng.random_range(1..=MODEL_BLOCKS)),
@@ -120,7 +122,8 @@ impl World {
             Some(boundary) => Request::tap(prompt, boundary),
             None => Request { prompt, caller_chooses: self.caller_chooses, ..request(1, self.tokens) },
         };
-        let request = Request { verified: self.verified, ..request };
+        let request =
+            Request { verified: self.verified, trusts_sole_holders: self.trusts_sole_holders, ..request };
         if self.is_patient { request.waiting_up_to(Duration::from_secs(600)) } else { request }
     }
 }
@@ -306,6 +309,17 @@ fn one_liar_neither_stops_a_session_nor_changes_it_from_outside_its_route() {
 }
 
 #[test]
+fn one_liar_changes_nothing_where_only_its_own_blocks_are_sure_to_have_a_second_holder() {
+    all_end_well(|mut world| {
+        let liars = world.peers.last().unwrap().1;
+        let is_in_first_chain = |peer| (100..200).any(|number| node(number) == peer);
+        world.peers.retain(|&(peer, span, _)| is_in_first_chain(peer) || span.overlaps(liars));
+        world.peers.push((node(99), liars, 4.0));
+        World { verified: true, trusts_sole_holders: true, ..world }
+    });
+}
+
+#[test]
 fn one_peer_that_is_always_full_gets_no_request_refused() {
     let lies = vec![(Lie::Refuses(Refusal::Full(Span::new(0, MODEL_BLOCKS))), 0, 1.0)];
     all_end_well(|world| World { lies: lies.clone(), ..world });
@@ -332,6 +346,7 @@ fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
         prompt: 8,
         tokens: 20,
         verified: false,
+        trusts_sole_holders: false,
         caller_chooses: true,
         is_patient: true,
         tap: None,

@@ -23,6 +23,8 @@ pub struct Swarm {
     pub sampling: Duration,
     /// How long it takes to pick one on another thread, while all else goes on.
     pub background_sampling: Duration,
+    /// What every lookup finds. With None, no lookup ends.
+    pub dht: Option<Vec<std::sync::Arc<Advert>>>,
     picked: VecDeque<(Time, Computed)>,
     /// The client's own, which picks tokens.
     worker: Worker,
@@ -62,6 +64,7 @@ impl Swarm {
             latency: Duration::ZERO,
             sampling: Duration::ZERO,
             background_sampling: Duration::ZERO,
+            dht: None,
             picked: VecDeque::new(),
             worker: Worker::new(MODEL.clone()),
             network: VecDeque::new(),
@@ -124,6 +127,9 @@ impl Swarm {
                     let sampled = self.worker.run(work).unwrap().unwrap();
                     self.now += self.sampling;
                     self.client.handle(self.now, Input::Computed(sampled));
+                }
+                Output::Lookup(dht_key) if self.dht.is_some() => {
+                    self.client.handle(self.now, Input::Found { dht_key, adverts: self.dht.clone() })
                 }
                 Output::Announce { .. } | Output::Lookup(_) | Output::Interrupt => {}
             }

@@ -30,6 +30,9 @@ pub struct Args {
     /// In every seed, have all sessions verified, and add peers that lie [default: in a quarter]
     #[arg(long)]
     liars: bool,
+    /// Have verified sessions go on where a block has no second holder, as in a public swarm
+    #[arg(long)]
+    where_possible: bool,
     /// In every seed, have timers fire late in spells, as on machines that are short of CPU [default: in a quarter]
     #[arg(long)]
     late: bool,
@@ -61,6 +64,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         seeds,
         ordinary,
         liars,
+        where_possible,
         late,
         real_transport,
         caller_chooses,
@@ -70,8 +74,18 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         redraw,
         out,
     } = args;
-    let options =
-        Options { ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace, redraw };
+    let options = Options {
+        ordinary,
+        liars,
+        where_possible,
+        late,
+        real_transport,
+        caller_chooses,
+        patient,
+        strategy,
+        trace,
+        redraw,
+    };
     if let Some(dir) = out {
         keep(seeds[0].start, &options, &dir, output)?;
     }

@@ -258,8 +258,8 @@ impl Flow {
         let [first, last] = [replicas.hops().next(), replicas.hops().next_back()].map(Option::flatten);
         let Some((first, last)) = first.zip(last) else { return false };
         // A ring would run on while a late client falls further behind.
-        let must_rest = !shared.rest(now, progress.pace_ms).is_zero()
-            || shared.rations_downlink(1 + u32::from(progress.request.verified));
+        let must_rest =
+            !shared.rest(now, progress.pace_ms).is_zero() || shared.rations_downlink(progress.chains);
         let is_change =
             self.ring.choose(!must_rest && ring::is_worthwhile(shared, &first.advert, &last.advert));
         if is_change {

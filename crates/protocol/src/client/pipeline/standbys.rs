@@ -150,7 +150,7 @@ impl Cover<'_> {
                 && it.advert.state == PeerState::Serving
                 && it.advert.span.covers(span)
                 && !shared.detector.is_suspect(it.peer())
-                && !context.excluded.contains(&it.peer())
+                && context.excluded.may_open(it.peer(), span)
                 && (it.is_granted() || !shared.discovery.membership().is_reported_down(it.peer()))
         })
     }

@@ -170,7 +170,7 @@ impl Session {
         self.stream.tokens.push_token(token);
         // A token that has gone round a ring cannot be held back.
         let rest = shared.rest(now, self.stream.pace.mean_ms());
-        let turn = shared.take_downlink_turn(now, 1 + u32::from(self.stream.request.verified));
+        let turn = shared.take_downlink_turn(now, self.stream.chains);
         self.stream.rested = if self.verifier.lead().is_forwarded() { now } else { turn.max(now + rest) };
         (self.stream.waiting_since, self.standstill) = (now, Standstill::new(now));
         let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
@@ -184,14 +184,23 @@ impl Session {
 
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        if self.stream.request.verified
+            && self.stream.request.trusts_sole_holders
+            && self.stream.phase != Phase::Closed
+        {
+            let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
+            self.verifier.review_sole_holders(now, shared, &progress);
+            self.stream.chains = self.verifier.chains() as u32;
+        }
         if self.stream.phase == Phase::Admitting {
+            let needs_witnesses = self.stream.request.verified && !self.verifier.has_unverified_blocks();
             if self.stream.waited(now) <= END_OF_REFUSALS
-                && let Some(reason) = shared.holds_back_newcomers(now, self.stream.request.verified)
+                && let Some(reason) = shared.holds_back_newcomers(now, needs_witnesses)
             {
                 return self.hold_back(now, shared, reason);
             }
             shared.discovery.locate(now);
-            self.stream.reserve_limit(shared);
+            self.stream.reserve_limit(shared, &self.verifier.shared_blocks());
         }
         if self.stream.phase == Phase::Closed {
             return None;
@@ -261,7 +270,8 @@ impl Session {
             }
         }
         for event in events {
-            if self.stream.is_sampling() && !matches!(event, SessionEvent::Liar(_)) {
+            if self.stream.is_sampling() && matches!(event, SessionEvent::Route(_) | SessionEvent::Witness(_))
+            {
                 self.next_chains.push(event);
             } else {
                 shared.outbox.push(now, Output::Event((self.stream.id, event)));

@@ -45,6 +45,8 @@ pub(super) struct Stream {
     pub most_room: Option<u32>,
     /// Its request was for the model's whole context, so it ends where the swarm's KV caches do.
     pub names_no_limit: bool,
+    /// How many chains compute each token.
+    pub chains: u32,
     /// The only holders with room for its limit would not serve it.
     was_let_down: bool,
     is_sure_to_last: bool,
@@ -74,6 +76,7 @@ impl Stream {
             reserves_limit: false,
             was_let_down: false,
             most_room: None,
+            chains: 1 + u32::from(request.verified),
             request,
             phase: Phase::Admitting,
             tokens,
@@ -99,28 +102,39 @@ impl Stream {
     /// Has a newcomer that may end at any token ask room for its limit, so that it is refused now and does not starve later. A limit
     /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out. Only holders that answer
     /// count, and each of its chains needs one.
-    pub fn reserve_limit(&mut self, shared: &Shared) {
+    pub fn reserve_limit(&mut self, shared: &Shared, shared_blocks: &[Span]) {
         self.reserves_limit = !self.is_sure_to_last
             && !self.names_no_limit
             && !self.was_let_down
-            && self.fits_limit(shared, |_| true) == Some(true);
+            && self.fits_limit(shared, shared_blocks, |_| true) == Some(true);
     }
 
     /// Gives up the room for its limit if that rules out all holders but those that have `let_it_down`. True if it has.
-    pub fn reconsider_limit(&mut self, shared: &Shared, let_it_down: &[NodeId]) -> bool {
+    pub fn reconsider_limit(
+        &mut self,
+        shared: &Shared,
+        shared_blocks: &[Span],
+        let_it_down: &[NodeId],
+    ) -> bool {
         let is_in_vain = self.reserves_limit
             && !let_it_down.is_empty()
-            && self.fits_limit(shared, |peer| !let_it_down.contains(&peer)) == Some(false);
+            && self.fits_limit(shared, shared_blocks, |peer| !let_it_down.contains(&peer)) == Some(false);
         self.was_let_down |= is_in_vain;
         self.reserves_limit &= !is_in_vain;
         is_in_vain
     }
 
     /// Whether the holders that `may_serve` are large enough for its limit. None if there are too few of any size.
-    fn fits_limit(&self, shared: &Shared, may_serve: impl Fn(NodeId) -> bool) -> Option<bool> {
-        let (blocks, chains) =
-            (Span::new(0, shared.config.model.blocks), 1 + usize::from(self.request.verified));
-        shared.most_room(blocks, chains, may_serve).map(|most| most > self.request.positions())
+    fn fits_limit(
+        &self,
+        shared: &Shared,
+        shared_blocks: &[Span],
+        may_serve: impl Fn(NodeId) -> bool,
+    ) -> Option<bool> {
+        let blocks = Span::new(0, shared.config.model.blocks);
+        shared
+            .most_room(blocks, self.chains as usize, shared_blocks, may_serve)
+            .map(|most| most > self.request.positions())
     }
 
     /// How long its user has waited for the next token.
@@ -160,7 +174,8 @@ impl Stream {
             reserves_limit: self.reserves_limit,
             most_room: self.most_room,
             is_sampling: self.is_sampling(),
-            window: window(&shared.config, &self.request),
+            chains: self.chains,
+            window: window(&shared.config, self.chains),
             ticket: self.ticket,
             max_queue: self.max_queue(now, forecast.prefill_ms),
         }
@@ -204,9 +219,9 @@ impl Stream {
     }
 }
 
-fn window(config: &NodeConfig, request: &Request) -> u32 {
+fn window(config: &NodeConfig, chains: u32) -> u32 {
     let by_link = to_ms(LONGEST_ROW_BURST) / transfer_ms(config.position_bytes, config.link.down_mbit);
-    (by_link as u32).clamp(1, if request.verified { VERIFIED_WINDOW } else { WINDOW })
+    (by_link as u32).clamp(1, if chains > 1 { VERIFIED_WINDOW } else { WINDOW })
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ impl Session {
         self.notices.observe_lack(now, self.verifier.wanted_holder(shared).or(told));
         let notice_after = self.notice_after(shared, reason);
         let useless: Vec<_> = self.verifier.pipelines().flat_map(|it| it.useless_peers(now)).collect();
-        if self.stream.reconsider_limit(shared, &useless) {
+        if self.stream.reconsider_limit(shared, &self.verifier.shared_blocks(), &useless) {
             self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
         }
         if self.stream.phase != Phase::Admitting
@@ -206,8 +206,11 @@ impl Session {
     /// Asks for less room than the session is likely to need, for as long as the holders that are left have no more.
     pub(super) fn fit_room_to_holders(&mut self, now: Time, shared: &Shared) {
         let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
-        let count = 1 + usize::from(self.stream.request.verified);
-        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count, |_| true) else { return };
+        let (count, shared_blocks) = (self.verifier.chains(), self.verifier.shared_blocks());
+        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count, &shared_blocks, |_| true)
+        else {
+            return;
+        };
         let most = Some(most).filter(|&most| most < likely);
         if std::mem::replace(&mut self.stream.most_room, most) != most {
             self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
@@ -234,7 +237,7 @@ impl Session {
                 }
                 (GenerateError::Busy { .. }, None)
                     if !matches!(reason, WaitReason::Refused { .. })
-                        && self.stream.request.verified
+                        && self.verifier.chains() > 1
                         && let Some(blocks) = self.notices.recent_lack(now) =>
                 {
                     GenerateError::NoWitness { blocks }
@@ -304,8 +307,10 @@ impl Session {
     /// no limit, and is given the swarm's.
     fn fit_to_swarm(&mut self, shared: &Shared) -> Option<GenerateError> {
         let blocks = Span::new(0, self.stream.request.tap.unwrap_or(shared.config.model.blocks));
-        let (most_positions, blocks) = shared.too_small_cache(blocks, self.stream.request.positions())?;
         let (positions, prompt) = (self.stream.request.positions(), self.stream.request.prompt.len() as u32);
+        let shared_room = self.verifier.shared_room(shared).filter(|&(most, _)| most < positions);
+        let (most_positions, blocks) =
+            shared.too_small_cache(blocks, positions).into_iter().chain(shared_room).min()?;
         if positions + 1 < shared.config.model.context || most_positions < prompt {
             return Some(GenerateError::TooLarge { positions, most_positions, blocks });
         }

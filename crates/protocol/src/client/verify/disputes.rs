@@ -106,9 +106,15 @@ impl Verifier {
         }
         match disputed {
             Some((index, boundary)) => {
-                self.doubts.on_dispute(now, self.sides[index].parties_to(boundary));
+                let mut parties = self.sides[index].parties_to(boundary);
+                parties.retain(|&peer| {
+                    self.shared_hops().all(|hop| hop.0 != peer) || self.sides[index].peers.contains(&peer)
+                });
+                self.doubts.on_dispute(now, parties);
                 // No second pipeline vouched for what was delivered, and now chains speak against it that share no peer.
-                if self.is_undecided() && boundary == last && self.doubts.are_beyond_one_liar() {
+                let is_in_question =
+                    self.is_undecided() || self.doubts_a_sole_holder() && self.sides[index].is_on_trial;
+                if is_in_question && boundary == last && self.doubts.are_beyond_one_liar() {
                     return Err(GenerateError::Disproved);
                 }
                 self.restart(now, shared, progress, index);
@@ -116,6 +122,12 @@ impl Verifier {
             None if self.sides.len() == MOST_SIDES => {
                 self.restart(now, shared, progress, self.deadlocks % MOST_SIDES);
                 self.deadlocks += 1;
+            }
+            // With no third to decide, each of the two in turn does without its peers.
+            None if !self.has_room_for(shared, progress, MOST_SIDES) => {
+                let index = self.retries % self.sides.len();
+                self.doubts.on_dispute(now, self.sides[index].checked_replicas(&self.sole).collect());
+                self.restart(now, shared, progress, index);
             }
             None => self
                 .sides
@@ -152,7 +164,7 @@ impl Verifier {
         Ok(())
     }
 
-    fn restart(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, index: usize) {
+    pub(super) fn restart(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, index: usize) {
         let new =
             Side::new(self.sides[index].pipeline.restarted(now, shared, progress), progress.delivered > 0);
         std::mem::replace(&mut self.sides[index], new).pipeline.close(now, shared, |_| false);
@@ -186,8 +198,10 @@ impl Verifier {
             .filter(|(peer, _)| !self.liars.contains_key(peer))
             .collect();
         holders.shuffle(&mut shared.rng);
-        let blocks = self.lead().blocks().end;
-        let split = |holders: &[_], count, shown: &_| partition(holders.to_vec(), shown, blocks, count);
+        let (blocks, shared_blocks) = (self.lead().blocks().end, self.shared_blocks());
+        let split = |holders: &[_], count, shown: &_| {
+            partition(holders.to_vec(), shown, blocks, &shared_blocks, count)
+        };
         let suffice = |holders: &[_], count| split(holders, count, &FxHashMap::default()).is_some();
         if !is_starved {
             // A hop and its source are blamed together, and the swarm may be able to spare only one.
@@ -204,6 +218,12 @@ impl Verifier {
             shared.probe_silent_holders(now, self.lead().blocks());
             return self.pardon(now);
         };
+        // A third side is what settles a dispute, so it is not given up for one late answer.
+        if count < self.sides.len()
+            && has_just_missed(now, shared, self.sides.iter().flat_map(Side::all_peers))
+        {
+            return;
+        }
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
         self.note_disagreement(count);
         self.doubts.leave_out(&mut holders, |others| suffice(others, count));
@@ -236,12 +256,11 @@ impl Verifier {
     /// Going back to a liar throws away all that the honest hops have computed, and one that has just become a suspect may only be late.
     fn has_just_missed_a_hop(&self, now: Time, shared: &Shared) -> bool {
         let hops = self.sides.iter().flat_map(|side| side.pipeline.route());
-        hops.filter_map(|hop| shared.detector.suspicion(hop.peer))
-            .any(|it| now - it.since < MISSED_ANSWER_PATIENCE)
+        has_just_missed(now, shared, hops.map(|hop| hop.peer))
     }
 
     /// Starts a side on each of these `sets` of peers, in place of all that there are.
-    fn start_anew(
+    pub(super) fn start_anew(
         &mut self,
         now: Time,
         shared: &mut Shared,
@@ -287,8 +306,11 @@ impl Verifier {
         let refusers = FxHashSet::from_iter(self.sides.iter().flat_map(|side| side.pipeline.full_peers(now)));
         let blocks = self.lead().blocks();
         let others = known_holders(shared, blocks, positions).filter(|(peer, _)| !refusers.contains(peer));
+        let shared_blocks =
+            Vec::from_iter(self.shared_hops().filter(|hop| !refusers.contains(&hop.0)).map(|hop| hop.1));
         refusers.len() <= MOST_DOUBTED_REFUSERS
-            && partition(others.collect(), &FxHashMap::default(), blocks.end, self.quorum).is_some()
+            && partition(others.collect(), &FxHashMap::default(), blocks.end, &shared_blocks, self.quorum)
+                .is_some()
     }
 
     /// Most of the doubted are honest, so a session that all others have refused tries the least doubted.
@@ -312,10 +334,14 @@ impl Verifier {
         }
     }
 
-    /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
+    /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do. Nobody would check a sole holder.
     fn pardon(&mut self, now: Time) {
         let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1) else { return };
-        let due = Vec::from_iter(self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).map(|it| it.0));
+        let due = Vec::from_iter(
+            self.liars
+                .extract_if(|&peer, &mut at| now - at >= LIAR_RETEST && !self.sole.has(peer))
+                .map(|it| it.0),
+        );
         if !due.is_empty() {
             self.pardoned.extend(due);
             test.repeat(now);
@@ -333,8 +359,7 @@ impl Verifier {
         let starved = (0..self.sides.len()).find_map(|index| self.starved(shared, index))?;
         let spans =
             Vec::from_iter(holders(shared, 0).filter(|it| !self.liars.contains_key(&it.0)).map(|it| it.1));
-        let has_enough =
-            |block: &u16| spans.iter().filter(|it| it.contains(*block)).count() >= self.sides.len();
+        let has_enough = |&block: &u16| self.has_enough(&spans, block, self.sides.len());
         let all = self.lead().blocks();
         let short = holes(all, all.blocks().filter(has_enough).map(|block| Span::new(block, block + 1)));
         short.iter().find(|it| it.overlaps(starved)).or(short.first()).copied()
@@ -349,8 +374,14 @@ impl Verifier {
                 && !self.doubts.was_in_dispute(*peer)
         };
         let trusted = Vec::from_iter(holders(shared, 0).filter(|it| is_trusted(&it.0)).map(|it| it.1));
-        let has_enough = |block| trusted.iter().filter(|it| it.contains(block)).count() >= self.quorum;
+        let has_enough = |block| self.has_enough(&trusted, block, self.quorum);
         self.lacks_witness() || !blocks.blocks().all(has_enough)
+    }
+
+    /// Whether holders of these `spans` could take so many `sides` through a block.
+    fn has_enough(&self, spans: &[Span], block: u16, sides: usize) -> bool {
+        self.shared_hops().any(|(_, span)| span.contains(block))
+            || spans.iter().filter(|it| it.contains(block)).count() >= sides
     }
 
     /// The first blocks of which every holder that answers has been in a dispute.
@@ -402,12 +433,18 @@ impl Verifier {
             return None;
         }
         let barred = Some(self.barred_from(index)).filter(|barred| !barred.is_empty())?;
-        let (barred, usable): (Vec<_>, Vec<_>) = holders(shared, 0)
+        let (barred, mut usable): (Vec<_>, Vec<_>) = holders(shared, 0)
             .filter(|(peer, _)| !besides.contains(peer))
             .partition(|(peer, _)| barred.contains(peer));
+        usable.extend(self.shared_hops());
         let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
         lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))
     }
+}
+
+/// Whether one of these `peers` has only just become a suspect.
+fn has_just_missed(now: Time, shared: &Shared, peers: impl Iterator<Item = NodeId>) -> bool {
+    peers.filter_map(|peer| shared.detector.suspicion(peer)).any(|it| now - it.since < MISSED_ANSWER_PATIENCE)
 }
 
 /// The peers that are believed to serve, and whose KV cache could hold `positions`.

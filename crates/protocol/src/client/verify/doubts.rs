@@ -19,6 +19,8 @@ pub(super) struct Doubts {
     peers: FxHashMap<NodeId, Doubt>,
     /// The peers that have been in every dispute since the last token. None if there has been none.
     in_every_dispute: Option<Vec<NodeId>>,
+    /// How many disputes there have been since the last token.
+    pub unsettled: usize,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ impl Doubts {
     /// Notes that a liar is among these `peers`, and bars them.
     pub fn on_dispute(&mut self, now: Time, peers: Vec<NodeId>) {
         self.bar(now, &peers);
+        self.unsettled += 1;
         self.peers.iter_mut().filter(|(peer, _)| peers.contains(peer)).for_each(|(_, it)| it.disputes += 1);
         match &mut self.in_every_dispute {
             Some(common) => common.retain(|peer| peers.contains(peer)),
@@ -46,7 +49,7 @@ impl Doubts {
     }
 
     pub fn on_token(&mut self) {
-        self.in_every_dispute = None;
+        (self.in_every_dispute, self.unsettled) = (None, 0);
     }
 
     /// Whether the disputes since the last token are more than any one peer could have brought about.

@@ -2,6 +2,7 @@
 //!
 //! An ordinary session has one pipeline. A verified one has two, and no peer ever has a part in both. A token is delivered
 //! once both have sent the very same bits to pick it from, so one liar, whatever it forges, cannot get a wrong token through.
+//! The one exception is the [fallback] for blocks that have no second holder.
 //!
 //! When pipelines differ, or one contradicts itself, there is a *dispute*. All their peers take a known-answer test, and
 //! those that fail are dropped. If none fails, the lie was deliberate or has passed, and a new pipeline decides by computing
@@ -10,8 +11,10 @@
 //!
 //! An output that is not finite is a dispute too. It ends the session only once another chain has given the same.
 
+mod census;
 mod disputes;
 mod doubts;
+mod fallback;
 mod known_answers;
 mod partition;
 mod second_opinion;
@@ -20,6 +23,7 @@ mod side;
 use relay_model::NotFinite;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(super) use self::census::Census;
 use self::doubts::Doubts;
 use self::known_answers::KnownAnswers;
 use self::second_opinion::SecondOpinion;
@@ -29,13 +33,22 @@ use super::prefix_cache::Retained;
 use super::progress::{CatchUp, Progress, WaitReason};
 use super::replica::Replica;
 use super::shared::Shared;
+use super::sole_holders::SoleHolders;
 use crate::activation_log::ActivationLog;
+use crate::limits::{LEASE, PARTITION_PERIOD};
 use crate::*;
 
 pub(super) struct Verifier {
     /// How many pipelines must agree. There are more only while a dispute is being settled.
     quorum: usize,
     sides: Vec<Side>,
+    sole: SoleHolders,
+    /// The blocks that the user knows to be unverified.
+    told_unverified: Vec<Span>,
+    /// Since when further blocks have seemed to lack a second holder.
+    unsure_since: Option<Time>,
+    /// It is a newcomer whose sole holders may yet turn out to have company.
+    awaits_census: bool,
     /// Each peer that the user has seen in a verified session's chains, and the index of its side.
     shown: FxHashMap<NodeId, usize>,
     /// An ordinary session has no test until its peers first contradict each other.
@@ -78,6 +91,10 @@ impl Verifier {
             sides: (0..quorum)
                 .map(|_| Side::new(Pipeline::new(now, shared, request, outputs.clone()), false))
                 .collect(),
+            sole: SoleHolders::default(),
+            told_unverified: Vec::new(),
+            unsure_since: None,
+            awaits_census: false,
             shown: FxHashMap::default(),
             dispute_ends: None,
             deadlocks: 0,
@@ -215,7 +232,7 @@ impl Verifier {
             (GenerateError::Busy { .. }, _) if let Some(blocks) = self.second_opinion.lacking => {
                 GenerateError::NoWitness { blocks }
             }
-            (GenerateError::Busy { .. }, _) if self.is_undecided() => {
+            (GenerateError::Busy { .. }, _) if self.is_undecided() || self.doubts_a_sole_holder() => {
                 GenerateError::Contradiction { boundary: self.disputed }
             }
             (GenerateError::Busy { .. }, Some(blocks)) if self.quorum > 1 => {
@@ -245,7 +262,7 @@ impl Verifier {
         }
         for side in &mut self.sides {
             let is_working = !matches!(message, Message::Refused { .. }) && self.quorum > 1;
-            if is_working && side.pipeline.replicas().any(|replica| replica.peer() == from) {
+            if is_working && side.checked_replicas(&self.sole).any(|peer| peer == from) {
                 side.peers.insert(from);
             }
             side.pipeline.on_message(now, shared, progress, from, message);
@@ -279,17 +296,19 @@ impl Verifier {
         if !progress.is_sampling {
             self.judge(now, shared, &progress)?;
         }
-        let mut wake = self.dispute_ends.filter(|&end| end > now).unwrap_or(now + crate::limits::LEASE);
+        let rest = if self.unsure_since.is_some() { PARTITION_PERIOD } else { LEASE };
+        let mut wake = self.dispute_ends.filter(|&end| end > now).unwrap_or(now + rest);
         for index in 0..self.sides.len() {
-            if self.known_answers.is_some() {
-                self.sides[index].pipeline.excluded = self.barred_from(index);
+            if self.known_answers.is_some() || !self.sole.is_empty() {
+                self.sides[index].pipeline.excluded = self.exclusions(index);
             }
-            progress.may_start = progress.delivered > 0
+            let are_others_admitted = progress.delivered > 0
                 || self
                     .sides
                     .iter()
                     .enumerate()
                     .all(|(other, side)| other == index || !side.pipeline.route().is_empty());
+            progress.may_start = are_others_admitted && !self.awaits_census;
             // Repairing a pipeline that is in dispute would only spread what is wrong in it.
             let side = &mut self.sides[index];
             if side.pipeline.dispute.is_none() {
@@ -314,7 +333,7 @@ impl Verifier {
 
     /// The next outputs for the user, if enough pipelines have the same. The others have then had their say.
     pub fn take_agreed(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Option<Floats> {
-        let rows = Floats::from_slice(self.agreed(progress)?);
+        let rows = Floats::from_slice(self.agreed(progress).filter(|_| !self.awaits_census)?);
         while let Some(index) = self.sides.iter().position(|side| !side.backs(progress, &rows)) {
             // The third takes the loser's place, so that the winner keeps its side.
             let mut loser = self.sides.swap_remove(index);
@@ -337,14 +356,25 @@ impl Verifier {
         Some(rows)
     }
 
-    /// What the user has yet to hear of: liars, and changes of chain.
+    /// What the user has yet to hear of: liars, unverified blocks, and changes of chain.
     pub fn take_events(&mut self) -> Vec<SessionEvent> {
-        if self.is_rerouted && self.sides[..self.quorum].iter().all(|side| !side.pipeline.route().is_empty())
+        let has_chains = !self.awaits_census
+            && self.sides[..self.quorum].iter().all(|side| !side.pipeline.route().is_empty());
+        if has_chains
+            && self.unsure_since.is_some()
+            && let unverified = self.sole.unverified(self.lead().blocks())
+            && unverified != self.told_unverified
         {
+            self.told_unverified.clone_from(&unverified);
+            self.events.push(SessionEvent::Unverified(unverified));
+        }
+        if self.is_rerouted && has_chains {
             self.is_rerouted = false;
             for (index, side) in self.sides[..self.quorum].iter().enumerate() {
                 let chain: Vec<_> = side.pipeline.route().iter().map(|hop| (hop.peer, hop.span)).collect();
-                self.shown.extend(chain.iter().filter(|_| self.quorum > 1).map(|&(peer, _)| (peer, index)));
+                let checked =
+                    chain.iter().filter(|&&(peer, span)| self.quorum > 1 && !self.sole.trusts(peer, span));
+                self.shown.extend(checked.map(|&(peer, _)| (peer, index)));
                 self.events.push(if index == 0 {
                     SessionEvent::Route(chain)
                 } else {
@@ -371,7 +401,7 @@ impl Verifier {
         let others = self.sides.iter().enumerate().filter(|&(other, _)| other != index);
         let shown = self.shown.iter().filter(|&(_, &side)| side != index).map(|(&peer, _)| peer);
         others
-            .flat_map(|(_, side)| side.all_peers())
+            .flat_map(|(_, side)| side.checked_peers(&self.sole))
             .chain(shown)
             .chain(self.liars.keys().copied())
             .chain(self.doubts.barred())

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 use crate::client::pipeline::{Dispute, Pipeline};
 use crate::client::progress::Progress;
 use crate::client::replica::Replica;
+use crate::client::sole_holders::SoleHolders;
 use crate::{NodeId, Span};
 
 pub(super) struct Side {
@@ -42,6 +43,16 @@ impl Side {
 
     pub fn all_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
+    }
+
+    /// The same, but for those that have only served blocks with which they are trusted.
+    pub fn checked_peers(&self, sole: &SoleHolders) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().copied().chain(self.checked_replicas(sole))
+    }
+
+    /// The peers of its replicas that another side must confirm.
+    pub fn checked_replicas(&self, sole: &SoleHolders) -> impl Iterator<Item = NodeId> {
+        self.pipeline.replicas().filter(|it| !sole.trusts(it.peer(), it.span)).map(Replica::peer)
     }
 
     /// The peers that could have made the rows at `boundary` clash: all that have fed it, and those that read there and said so.

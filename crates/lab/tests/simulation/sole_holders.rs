@@ -1,0 +1,120 @@
+//! Sessions that are verified wherever a block has a second holder, while holders come and go.
+
+use relay_lab::fuzz;
+use relay_lab::history::{End, Session};
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_protocol::{Request, Strategy};
+
+use crate::storms;
+use crate::story::{Story, TWO_OF_EACH, pause_ms};
+
+const SWARMS: [(&[[u16; 2]], [u16; 2]); 2] = [(&[[0, 8], [0, 8]], [0, 8]), (TWO_OF_EACH, [0, 4])];
+
+struct WherePossible;
+
+impl Tap for WherePossible {
+    fn request(&mut self, request: &mut Request) {
+        request.trusts_sole_holders = true;
+    }
+}
+
+fn under_way(pins: &[[u16; 2]]) -> Story {
+    under_way_after(32, pins)
+}
+
+fn under_way_after(prompt: u32, pins: &[[u16; 2]]) -> Story {
+    let prompt = format!("load.prompt_tokens={{ median = {prompt}, sigma = 0, max = {prompt} }}");
+    let settings = ["expect={ verified = true, capacity_stalls = true }", "measure_s=400", &prompt];
+    let mut story = Story::unstarted(Strategy::default(), pins, &settings).tapped(WherePossible).started();
+    story.run_until_delivered(20);
+    story
+}
+
+fn unverified(session: &Session) -> Vec<[u16; 2]> {
+    session.unverified.iter().map(|&(blocks, _)| blocks).collect()
+}
+
+#[test]
+fn a_session_goes_on_in_time_when_one_of_two_holders_leaves() {
+    for (pins, blocks) in SWARMS {
+        for nth in 0..2 {
+            let mut story = under_way(pins);
+            let holder = story.simulation.director().holders_of(0).nth(nth).unwrap();
+            story.simulation.strike(holder, Fault::Slow { factor: 50.0, for_s: 100.0 });
+            story.simulation.strike(holder, Fault::Leave);
+            let session = story.ends_well();
+            assert_eq!(unverified(&session), [blocks]);
+            assert!(pause_ms(&session.tokens) < 10_000);
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_dies_without_a_word_is_waited_for_as_long_as_an_advert_lives() {
+    for (pins, blocks) in SWARMS {
+        for fault in [Fault::Crash, Fault::Vanish] {
+            let mut story = under_way(pins);
+            story.strike_server_of(0, fault);
+            let session = story.ends_well();
+            assert_eq!(unverified(&session), [blocks]);
+            assert!((235_000..260_000).contains(&pause_ms(&session.tokens)), "{}", pause_ms(&session.tokens));
+        }
+    }
+}
+
+#[test]
+fn one_that_is_frozen_cut_off_or_lying_for_minutes_leaves_no_block_unverified() {
+    let for_s = 200.0;
+    for fault in [Fault::Freeze { for_s }, Fault::Cut { for_s, one_way: false }, Fault::Lie { for_s: 300.0 }]
+    {
+        let mut story = under_way(TWO_OF_EACH);
+        story.strike_server_of(0, fault);
+        let session = story.judge().0.sessions.swap_remove(0);
+        assert!(session.end == End::Done && session.unverified.is_empty(), "{session:?}");
+        assert!(pause_ms(&session.tokens) > 190_000);
+    }
+}
+
+#[test]
+fn a_sole_holder_that_dies_is_replaced_in_time() {
+    for pins in [&[[0, 4], [4, 8]], &TWO_OF_EACH[1..]] {
+        let mut story = under_way(pins);
+        story.strike_server_of(0, Fault::Vanish);
+        assert_eq!(story.run_until_no_holder(), [0, 4]);
+        story.add_peer([0, 4]);
+        story.expect_token_within(10.0);
+        assert_eq!(story.ends_well().unverified.len(), 1);
+    }
+}
+
+#[test]
+fn a_session_says_so_when_a_sole_holder_s_lies_come_to_light() {
+    for pins in [&[[0, 4], [4, 8]], &TWO_OF_EACH[1..]] {
+        let mut story = under_way(pins);
+        story.strike_server_of(0, Fault::Lie { for_s: 1.0 });
+        story.simulation.run_for(2.0);
+        story.strike_server_of(0, Fault::Crash);
+        [[0, 8]; 2].into_iter().for_each(|blocks| story.add_peer(blocks));
+        let error = story.judge().0.sessions.swap_remove(0).error;
+        assert!(error.as_ref().is_some_and(|it| it.contains("not to be trusted")), "{error:?}");
+    }
+}
+
+#[test]
+fn a_lone_session_may_fill_a_sole_holder_that_keeps_a_reserve_for_its_other_blocks() {
+    assert_eq!(unverified(&under_way_after(1800, &[[0, 5], [0, 3], [3, 8]]).ends_well()), [[5, 8]]);
+}
+
+#[test]
+fn no_liar_in_verified_blocks_gets_a_token_past_random_storms() {
+    storms::are_outlived(0..200, &fuzz::Options { liars: true, where_possible: true, ..storms::ordinary() });
+}
+
+#[test]
+fn a_lone_chain_tries_other_holders_when_all_have_been_in_a_dispute() {
+    storms::are_outlived(
+        1287..1288,
+        &fuzz::Options { liars: true, where_possible: true, ..Default::default() },
+    );
+}

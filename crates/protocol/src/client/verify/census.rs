@@ -1,0 +1,183 @@
+//! Who counts as a holder when a session asks whether some block has a second one.
+//!
+//! A stranger who can make an honest holder vanish from this count has its own blocks served unverified. The membership table is
+//! too easily swayed for that: hearsay can report a peer down, age its advert, or crowd it out. So a peer stops counting only on its own
+//! signed word, or once its advert has expired and it does not answer this client. Whether it is silent, full or a liar does not matter.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::client::shared::Shared;
+use crate::limits::{ADVERT_LIFETIME, DHT_ADVERT_TRUST, EXPIRY_PERIOD, ORIENTATION};
+use crate::{Advert, Footprint, NodeId, PeerState, Time};
+
+/// Beyond this many peers that have left the table, those are forgotten first that have never answered.
+const MOST_MISSING: usize = 2048;
+
+/// All of a client's sessions share it.
+#[derive(Default)]
+pub(in crate::client) struct Census {
+    peers: FxHashMap<NodeId, Counted>,
+    /// For each block.
+    holders: Vec<Holders>,
+    /// The count stands until then, unless the table changes.
+    fresh_until: Time,
+    surveyed_at: Option<Time>,
+}
+
+struct Counted {
+    advert: Arc<Advert>,
+    /// When the table last agreed with that advert.
+    listed: Time,
+    /// When the peer last issued an advert or answered.
+    alive: Time,
+    has_answered: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holders {
+    None,
+    One(NodeId),
+    Several,
+}
+
+impl Census {
+    pub fn on_membership_changed(&mut self) {
+        self.fresh_until = Time::ZERO;
+    }
+
+    pub fn sole_holder(&self, block: u16) -> Option<NodeId> {
+        match self.holders.get(usize::from(block)) {
+            Some(&Holders::One(peer)) => Some(peer),
+            _ => None,
+        }
+    }
+
+    /// The advert by which a peer counts as a holder, if it does.
+    pub fn holder(&self, peer: NodeId) -> Option<&Advert> {
+        self.peers.get(&peer).map(|it| &*it.advert).filter(|it| it.state == PeerState::Serving)
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<(NodeId, Counted)>(self.peers.capacity())
+    }
+
+    fn read_table(&mut self, now: Time, shared: &Shared) {
+        let membership = shared.discovery.membership();
+        for entry in membership.entries() {
+            let (advert, id) = (&entry.advert, entry.advert.contact.id);
+            let new =
+                || Counted { advert: advert.clone(), listed: now, alive: entry.issued, has_answered: false };
+            let known = self.peers.entry(id).or_insert_with(new);
+            // A table that has lost a peer would take an old advert of it, or a forged one.
+            if advert.has_same_role(&known.advert)
+                || (advert.version > known.advert.version || membership.has_answered_ping(id, known.listed))
+                    && advert.is_genuine(&*shared.config.keys)
+            {
+                if advert.version > known.advert.version || !advert.has_same_role(&known.advert) {
+                    known.advert = advert.clone();
+                }
+                (known.listed, known.alive) = (now, known.alive.max(entry.issued));
+            }
+        }
+        for (&id, known) in &mut self.peers {
+            if let Some(answered) = shared.detector.last_answer(id) {
+                (known.alive, known.has_answered) = (known.alive.max(answered), true);
+            }
+        }
+    }
+
+    /// Forgets the peers that the table has lost, but asks those first that some block would miss.
+    fn forget_the_gone(&mut self, now: Time, shared: &mut Shared) {
+        let listed = count(shared, self.peers.values().filter(|it| it.listed == now));
+        let mut missing = Vec::new();
+        self.peers.retain(|&id, known| {
+            if known.listed == now {
+                return true;
+            }
+            let is_missed = known.advert.state == PeerState::Serving
+                && listed[known.advert.span.indices()].iter().any(|&it| it != Holders::Several);
+            if now - known.alive >= ADVERT_LIFETIME && (!is_missed || shared.detector.is_suspect(id)) {
+                return false;
+            }
+            if is_missed {
+                shared.explore_silent(now, &known.advert, true);
+            }
+            missing.push((known.has_answered, known.alive, id));
+            true
+        });
+        missing.sort_unstable();
+        missing.iter().rev().skip(MOST_MISSING).for_each(|(.., id)| _ = self.peers.remove(id));
+    }
+}
+
+/// Brings the client's census up to date.
+pub(super) fn recount(now: Time, shared: &mut Shared) {
+    if now < shared.census.fresh_until {
+        return;
+    }
+    let mut census = std::mem::take(&mut shared.census);
+    census.read_table(now, shared);
+    census.forget_the_gone(now, shared);
+    (census.holders, census.fresh_until) = (count(shared, census.peers.values()), now + EXPIRY_PERIOD);
+    shared.census = census;
+}
+
+/// Looks for holders that the peer with which the client syncs has left out: asks other peers, the bootstrap nodes and the DHT, unless
+/// that has lately been done. True while a session that has wanted to know `since` some time should wait for their answers.
+pub(super) fn cross_check(now: Time, shared: &mut Shared, since: Time) -> bool {
+    shared.census.surveyed_at.take_if(|at| now - *at >= DHT_ADVERT_TRUST);
+    let surveyed_at = *shared.census.surveyed_at.get_or_insert_with(|| {
+        shared.discovery.survey(now);
+        now
+    });
+    shared.discovery.refresh(now);
+    let patience = ORIENTATION.max(shared.typical_timeout());
+    shared.discovery.is_surveying() && now - surveyed_at < patience
+        || shared.discovery.is_refreshing() && now - since < patience
+}
+
+fn count<'a>(shared: &Shared, peers: impl Iterator<Item = &'a Counted>) -> Vec<Holders> {
+    let mut holders = vec![Holders::None; shared.config.model.blocks.into()];
+    for advert in peers.map(|it| &it.advert).filter(|it| it.state == PeerState::Serving) {
+        for block in &mut holders[advert.span.indices()] {
+            *block = if *block == Holders::None { Holders::One(advert.contact.id) } else { Holders::Several };
+        }
+    }
+    holders
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::testing::{ALL, at, holder, id};
+    use crate::{GossipEntry, Message, ToyKeys};
+
+    /// Has peer 2 answer a sync, so many seconds in.
+    fn sync(shared: &mut Shared, seconds: u64, adverts: impl IntoIterator<Item = Advert>) {
+        let mut own = Advert { version: 1000 * seconds, ..holder(2, ALL) };
+        own.sign(&ToyKeys(id(2)));
+        let entries = adverts.into_iter().chain([own]).map(|it| GossipEntry::new(Arc::new(it))).collect();
+        let reply = Message::SyncReply { depth: 0, is_complete: true, entries };
+        shared.discovery.handle_message(at(1000 * seconds), id(2), reply);
+        recount(at(1000 * seconds), shared);
+    }
+
+    #[test]
+    fn a_peer_whose_advert_has_been_let_expire_stops_counting_only_on_its_own_newer_word() {
+        let sole = [(2000, 2), (500, 1), (2000, 1)].map(|(version, signer)| {
+            let mut shared = Shared::knowing([Advert { version: 1000, ..holder(1, ALL) }]);
+            sync(&mut shared, 1, []);
+            sync(&mut shared, 300, []);
+            assert!(
+                shared.discovery.membership().get(id(1)).is_none() && shared.detector.is_expecting(id(1))
+            );
+            let mut farewell = Advert { version, state: PeerState::Gone, ..holder(1, ALL) };
+            farewell.sign(&ToyKeys(id(signer)));
+            sync(&mut shared, 302, [farewell]);
+            shared.census.sole_holder(0)
+        });
+        assert_eq!(sole, [None, None, Some(id(2))]);
+    }
+}

@@ -1,0 +1,171 @@
+//! Which blocks a session has served unverified for want of a second holder, and what that does to its pipelines.
+//!
+//! Both pipelines pass through a sole holder, which alone may serve those blocks. If all blocks are such, one pipeline is enough.
+//! Once the user has been told of a block, it stays unverified: a later holder could not vouch for the tokens that have been delivered.
+
+use relay_model::PAGE_POSITIONS;
+
+use super::doubts::Doubts;
+use super::known_answers::KnownAnswers;
+use super::side::Side;
+use super::{Verifier, census};
+use crate::client::pipeline::Exclusions;
+use crate::client::progress::Progress;
+use crate::client::replica::Phase;
+use crate::client::shared::Shared;
+use crate::client::sole_holders::SoleHolders;
+use crate::limits::MISSED_ANSWER_PATIENCE;
+use crate::{NodeId, Span, Time};
+
+impl Verifier {
+    /// How many chains must agree on a token.
+    pub fn chains(&self) -> usize {
+        self.quorum
+    }
+
+    pub fn has_unverified_blocks(&self) -> bool {
+        !self.sole.is_empty()
+    }
+
+    /// Whether new chains keep failing to reproduce the delivered tokens, which may be a sole holder's doing.
+    pub(super) fn doubts_a_sole_holder(&self) -> bool {
+        self.has_unverified_blocks()
+            && self.doubts.unsettled > self.quorum
+            && self.sides.iter().any(|it| it.is_on_trial)
+    }
+
+    /// Follows the census. A newcomer does so at once, and computes nothing until that has been cross-checked.
+    pub fn review_sole_holders(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        if progress.is_sampling || shared.is_bootstrapping() {
+            return;
+        }
+        census::recount(now, shared);
+        let sole = self.wanted_sole_holders(now, shared, progress);
+        let is_news = sole.unverified(self.lead().blocks()) != self.told_unverified;
+        self.unsure_since = is_news.then(|| self.unsure_since.unwrap_or(now));
+        let is_unsure = self.unsure_since.is_some_and(|since| census::cross_check(now, shared, since));
+        self.awaits_census = is_unsure && progress.may_be_refused;
+        if sole != self.sole && (!is_unsure || progress.may_be_refused) {
+            tracing::debug!(session = progress.id.0, ?sole, "these blocks have no second holder");
+            self.trust(now, shared, progress, sole);
+        }
+    }
+
+    fn wanted_sole_holders(&self, now: Time, shared: &Shared, progress: &Progress<'_>) -> SoleHolders {
+        let blocks = self.lead().blocks();
+        let told = self.sole.iter().filter(|_| !progress.may_be_refused).map(|(peer, _)| peer);
+        let failed = Vec::from_iter(told.filter(|&peer| self.has_failed(now, shared, peer)));
+        let holds = |peer, block| shared.census.holder(peer).is_some_and(|it| it.span.contains(block));
+        let sole = SoleHolders::new(blocks, |block| {
+            match self.sole.of(block).filter(|_| !progress.may_be_refused) {
+                Some(peer) if holds(peer, block) && !failed.contains(&peer) => Some(peer),
+                Some(peer) => self.successor_in(now, shared, block).or(Some(peer)),
+                None => shared.census.sole_holder(block),
+            }
+        });
+        if room(shared, &sole, 2).is_some_and(|(most, _)| most < progress.likely_length()) {
+            return alone(shared, &sole, blocks).unwrap_or(sole);
+        }
+        sole
+    }
+
+    /// Whether a sole holder should give way to another. Beside verified blocks, only reasons count that their holders cannot bring about.
+    fn has_failed(&self, now: Time, shared: &Shared, peer: NodeId) -> bool {
+        let is_blamed = || {
+            self.lead().useless_peers(now).contains(&peer)
+                || self.lead().refused(now).is_some_and(|(_, refusers)| refusers.contains(&peer))
+        };
+        shared.detector.suspicion(peer).is_some_and(|it| now - it.since >= MISSED_ANSWER_PATIENCE)
+            || self.liars.contains_key(&peer)
+            || self.quorum == 1 && is_blamed()
+    }
+
+    fn successor_in(&self, now: Time, shared: &Shared, block: u16) -> Option<NodeId> {
+        let is_sound = |peer| !shared.detector.is_suspect(peer) && !self.has_failed(now, shared, peer);
+        let holders = shared.discovery.membership().holders(Span::new(block, block + 1));
+        let sound = holders.filter(|it| is_sound(it.contact.id));
+        sound.map(|it| (it.cache_positions, it.contact.id)).max().map(|(_, peer)| peer)
+    }
+
+    /// Keeps only what has been computed as the new `sole` holders allow.
+    fn trust(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, sole: SoleHolders) {
+        let quorum = if sole.verified(self.lead().blocks()).is_empty() { 1 } else { 2 };
+        let keeps_all = self.sole.iter().all(|(peer, span)| sole.trusts(peer, span));
+        self.sole = sole;
+        match (std::mem::replace(&mut self.quorum, quorum), quorum) {
+            (1, 1) => {}
+            (_, 1) => self.drop_witness(now, shared, progress),
+            _ if keeps_all => {}
+            _ => {
+                let blocks = shared.config.model.blocks;
+                self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(blocks)));
+                self.sides.push(Side::new(self.lead().restarted(now, shared, progress), false));
+                self.start_anew(now, shared, progress, vec![Vec::new(); quorum]);
+            }
+        }
+        self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+    }
+
+    /// From now on nobody checks the pipeline that stays, so no other peer than the sole holders may have left a trace in it.
+    fn drop_witness(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let clean = self.sides.iter().position(|side| side.all_peers().all(|peer| self.sole.has(peer)));
+        self.sides.swap(0, clean.unwrap_or(0));
+        self.sides.drain(1..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
+        // Replicas are opened anew, since a chain that has no witness to wait for may run further ahead.
+        if clean.is_some() && !progress.may_be_refused && !self.lead().route().is_empty() {
+            self.lead_mut().cut_back(now, shared, progress);
+        } else if clean.is_none() || self.lead().replicas().any(|it| it.phase != Phase::Cached) {
+            self.restart(now, shared, progress, 0);
+        }
+        // Nor may the disputes that others have caused count against them.
+        (self.doubts, self.retries, self.dispute_ends) = (Doubts::default(), 0, None);
+        self.known_answers.take_if(|test| self.liars.is_empty() && test.failed.is_empty());
+        self.shown.clear();
+        (self.starved_since, self.last_starved, self.is_rerouted) = (None, None, true);
+    }
+
+    /// The blocks in which several pipelines pass through one peer.
+    pub fn shared_hops(&self) -> impl Iterator<Item = (NodeId, Span)> + Clone {
+        self.sole.iter().filter(|(peer, _)| self.quorum > 1 && !self.liars.contains_key(peer))
+    }
+
+    pub fn shared_blocks(&self) -> Vec<Span> {
+        self.shared_hops().map(|(_, span)| span).collect()
+    }
+
+    pub(super) fn exclusions(&self, index: usize) -> Exclusions {
+        let peers = self.barred_from(index);
+        // Sole holders that contradict themselves are treated as in an ordinary session.
+        if self.quorum == 1 && self.retries > 0 {
+            return Exclusions { peers, reserved: Vec::new() };
+        }
+        let may_serve = |peer| !peers.contains(&peer) || self.shared_hops().any(|hop| hop.0 == peer);
+        let reserved = self.sole.iter().map(|(peer, span)| (may_serve(peer).then_some(peer), span)).collect();
+        Exclusions { peers, reserved }
+    }
+
+    /// The most positions that it can have, and the blocks that set that limit, if a sole holder must cache them for both chains.
+    pub fn shared_room(&self, shared: &Shared) -> Option<(u32, Span)> {
+        room(shared, &self.sole, 2)
+            .filter(|_| !self.awaits_census && alone(shared, &self.sole, self.lead().blocks()).is_none())
+    }
+
+    /// Whether the sole holders could cache the session for so many `chains`.
+    pub(super) fn has_room_for(&self, shared: &Shared, progress: &Progress<'_>, chains: usize) -> bool {
+        room(shared, &self.sole, chains as u32).is_none_or(|(most, _)| most >= progress.expected_length())
+    }
+}
+
+/// The positions that the smallest of the `sole` holders has for each of so many `chains`, and its blocks.
+fn room(shared: &Shared, sole: &SoleHolders, chains: u32) -> Option<(u32, Span)> {
+    let pages = |peer| Some(shared.census.holder(peer)?.cache_positions / chains / PAGE_POSITIONS);
+    sole.iter().filter_map(|(peer, span)| Some((pages(peer)? * PAGE_POSITIONS, span))).min()
+}
+
+/// All `blocks` shared out among the `sole` holders, if they hold them all. One such chain trusts nobody whom two would not.
+fn alone(shared: &Shared, sole: &SoleHolders, blocks: Span) -> Option<SoleHolders> {
+    let adverts = sole.iter().filter_map(|(peer, _)| shared.census.holder(peer));
+    let holder = |block| adverts.clone().find(|it| it.span.contains(block)).map(|it| it.contact.id);
+    Some(SoleHolders::new(blocks, |block| sole.of(block).or_else(|| holder(block))))
+        .filter(|all| all.verified(blocks).is_empty())
+}

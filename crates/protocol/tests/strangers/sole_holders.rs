@@ -1,0 +1,298 @@
+//! Sessions that are verified wherever a block has a second holder.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::liar::*;
+use crate::swarm::*;
+
+pub const ALL: Span = Span::new(0, 8);
+pub const FRONT: Span = Span::new(0, 4);
+pub const BACK: Span = Span::new(4, 8);
+pub const FORGES: Lie = Lie::Forges(Readers::All);
+
+/// What a session's user has seen, and the replicas that were asked for.
+#[derive(Debug, Default)]
+pub struct Answer {
+    pub results: Vec<SessionEvent>,
+    pub is_right: bool,
+    /// Each with the number of results before it.
+    pub unverified: Vec<(usize, Vec<Span>)>,
+    pub cached: u32,
+    pub replicas: BTreeMap<ReplicaId, (NodeId, Span)>,
+}
+
+impl Answer {
+    pub fn error(&self) -> Option<&GenerateError> {
+        if let [SessionEvent::Failed(error)] = &self.results[..] { Some(error) } else { None }
+    }
+
+    #[track_caller]
+    pub fn is_right_but_for(&self, unverified: &[Span]) {
+        assert!(self.is_right, "{self:?}");
+        let told = Vec::from_iter((!unverified.is_empty()).then(|| (0, unverified.to_vec())));
+        assert_eq!(self.unverified, told);
+    }
+}
+
+/// Honest holders of these spans, which the client knows of.
+pub fn honest(spans: &[Span]) -> Swarm {
+    sized(&Vec::from_iter(spans.iter().map(|&span| (span, CACHE))))
+}
+
+fn sized(peers: &[(Span, u32)]) -> Swarm {
+    let peers =
+        (10..).zip(peers).map(|(number, &(span, cache))| Bench::sized(node(number), span, 5.0, cache));
+    let mut swarm = Swarm::new(peers.collect());
+    swarm.latency = Duration::from_millis(10);
+    swarm.dht = Some(swarm.peers.iter().map(|bench| bench.peer.advert().clone()).collect());
+    swarm.gossip(swarm.dht.clone().unwrap());
+    swarm
+}
+
+/// Adds a peer that is faster than all others.
+pub fn join(swarm: &mut Swarm, id: NodeId, span: Span) {
+    let bench = Bench::costing(id, span, 0.1);
+    swarm.gossip([bench.peer.advert().clone()]);
+    swarm.peers.push(bench);
+}
+
+pub fn with_liar(spans: &[Span], liars: Span) -> Swarm {
+    let mut swarm = honest(spans);
+    join(&mut swarm, LIAR, liars);
+    swarm
+}
+
+pub fn by_default() -> Request {
+    request(40, 20).verifying(Verify::WherePossible)
+}
+
+/// Runs a session in which [`LIAR`] tells these `lies`.
+pub fn ask(swarm: &mut Swarm, request: Request, lies: &[Lie]) -> Answer {
+    ask_while(swarm, request, lies, |_, _, _| true)
+}
+
+/// Each message, with the number of results so far, is first shown to `passes`.
+fn ask_while(
+    swarm: &mut Swarm,
+    request: Request,
+    lies: &[Lie],
+    mut passes: impl FnMut(&mut Swarm, usize, &Envelope) -> bool,
+) -> Answer {
+    let (right, mut answer) = (right_results(&request), Answer::default());
+    let mut liar = Liar::new(lies.iter().map(|&lie| (lie, 0, 1.0)).collect(), 0);
+    swarm.client.ask(swarm.now, Request { stall_timeout: Duration::from_secs(40), ..request });
+    while !matches!(answer.results.last(), Some(SessionEvent::Done(_) | SessionEvent::Failed(_))) {
+        match swarm.next() {
+            Seen::Message(envelope) if passes(swarm, answer.results.len(), &envelope) => {
+                let opened = envelope.opening().map(|spec| (spec.id, (envelope.to, spec.open.unwrap().span)));
+                answer.replicas.extend(opened);
+                liar.meddle(answer.results.len(), envelope).into_iter().for_each(|it| swarm.deliver(it));
+            }
+            Seen::Event(SessionEvent::Unverified(spans)) => {
+                answer.unverified.push((answer.results.len(), spans))
+            }
+            Seen::Event(SessionEvent::Cached { positions }) => answer.cached = positions,
+            Seen::Event(event) => answer.results.extend(result(&event)),
+            Seen::Message(_) | Seen::Nothing => {}
+        }
+    }
+    Answer { is_right: right == answer.results, ..answer }
+}
+
+#[track_caller]
+fn lacks_a_witness(answer: Answer) {
+    let is_refused = |error: &GenerateError| error.is_refusal();
+    assert!(answer.error().is_some_and(is_refused) && answer.unverified.is_empty(), "{answer:?}");
+}
+
+#[test]
+fn a_swarm_of_one_peer_computes_each_row_once_and_is_as_fast_as_if_nothing_were_verified() {
+    let [(off, off_time), (default, time)] = [Verify::Off, Verify::WherePossible].map(|verify| {
+        let mut swarm = honest(&[ALL]);
+        (ask(&mut swarm, request(40, 200).verifying(verify), &[]), swarm.now)
+    });
+    off.is_right_but_for(&[]);
+    default.is_right_but_for(&[ALL]);
+    assert_eq!((default.replicas.len(), time), (1, off_time));
+}
+
+#[test]
+fn a_session_that_must_always_be_verified_never_falls_back() {
+    for (spans, blocks) in [(&[ALL][..], ALL), (&[FRONT, FRONT, BACK], BACK)] {
+        let answer = ask(&mut honest(spans), by_default().verifying(Verify::Always), &[]);
+        assert_eq!(answer.error(), Some(&GenerateError::NoWitness { blocks }));
+    }
+}
+
+#[test]
+fn a_liar_in_the_other_blocks_changes_neither_tokens_nor_activations() {
+    let middle = Span::new(4, 6);
+    for (spans, liars, sole) in [
+        (&[FRONT, FRONT, BACK][..], FRONT, BACK),
+        (&[FRONT, BACK, BACK], BACK, FRONT),
+        (&[ALL, FRONT], FRONT, BACK),
+        (&[ALL, FRONT, Span::new(6, 8)], Span::new(6, 8), middle),
+    ] {
+        for request in [by_default(), Request::tap(vec![1; 40], 8).verifying(Verify::WherePossible)] {
+            let answer = ask(&mut with_liar(spans, liars), request, &[FORGES]);
+            answer.is_right_but_for(&[sole]);
+            assert!(answer.replicas.values().any(|it| it.0 == LIAR), "the liar had no chance");
+        }
+    }
+}
+
+#[test]
+fn a_sole_holder_is_still_checked_in_its_other_blocks() {
+    let mut swarm = honest(&[BACK]);
+    join(&mut swarm, LIAR, ALL);
+    let answer = ask(&mut swarm, by_default(), &[Lie::Forges(Readers::Client)]);
+    assert!(answer.error().is_some(), "{answer:?}");
+}
+
+#[test]
+fn a_tap_is_told_only_of_the_blocks_that_it_passes() {
+    for (boundary, unverified) in [(4, &[][..]), (6, &[Span::new(4, 6)])] {
+        let tap = Request::tap(vec![1; 40], boundary).verifying(Verify::WherePossible);
+        ask(&mut honest(&[FRONT, FRONT, BACK]), tap, &[]).is_right_but_for(unverified);
+    }
+}
+
+#[test]
+fn a_second_holder_that_is_full_or_lies_brings_no_fallback_about() {
+    for lies in [
+        &[Lie::Refuses(Refusal::Full(ALL))][..],
+        &[Lie::Refuses(Refusal::NotHeld)],
+        &[Lie::IgnoresSpecs],
+        &[Lie::Withholds(Readers::All)],
+        &[FORGES],
+        &[FORGES, Lie::FailsKnownAnswers],
+    ] {
+        lacks_a_witness(ask(&mut with_liar(&[ALL], ALL), by_default(), lies));
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_silent_or_has_lost_its_connection() {
+    for from in [0, 5] {
+        let mut is_lost = false;
+        let answer = ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+            if results >= from && !std::mem::replace(&mut is_lost, true) {
+                swarm.client.handle(swarm.now, Input::Lost(node(11)));
+            }
+            !is_lost || ![envelope.from, envelope.to].contains(&node(11))
+        });
+        assert_eq!(answer.unverified, []);
+        assert_eq!(
+            answer.results.last(),
+            Some(&SessionEvent::Failed(GenerateError::NoWitness { blocks: ALL }))
+        );
+    }
+}
+
+#[test]
+fn a_liar_that_hides_the_honest_holder_from_a_new_client_is_found_out_by_the_dht() {
+    let mut swarm = Swarm::new(vec![Bench::holding(LIAR, ALL), Bench::holding(PEER, ALL)]);
+    swarm.dht = Some(vec![swarm.peers[1].peer.advert().clone()]);
+    swarm.latency = Duration::from_millis(10);
+    lacks_a_witness(ask(&mut swarm, by_default(), &[FORGES]));
+}
+
+#[test]
+fn no_hearsay_about_the_honest_holder_leaves_a_liar_unchecked() {
+    let newer =
+        |advert: &Advert, state| Arc::new(Advert { version: advert.version + 1, state, ..advert.clone() });
+    for (down_for_ms, is_said_to_leave) in [(Some(0), false), (None, true)] {
+        let mut swarm = with_liar(&[ALL], ALL);
+        swarm.dht = Some(Vec::new());
+        ask(&mut swarm, by_default(), &[]).is_right_but_for(&[]);
+        let [honest, own] = [0, 1].map(|index| swarm.peers[index].peer.advert().clone());
+        let slander = GossipEntry { advert: newer(&honest, PeerState::Serving), age_s: 0, down_for_ms };
+        let farewell = is_said_to_leave.then(|| GossipEntry::new(newer(&slander.advert, PeerState::Gone)));
+        for entry in [slander, GossipEntry::new(own)].into_iter().chain(farewell) {
+            swarm.now += Duration::from_secs(2);
+            let message = Message::SyncReply { depth: 0, is_complete: true, entries: vec![entry] };
+            swarm.deliver(Envelope { from: LIAR, to: CLIENT, message });
+        }
+        let hears_only_the_liar = |_: &mut Swarm, _, it: &Envelope| it.from != honest.contact.id;
+        lacks_a_witness(ask_while(
+            &mut swarm,
+            request(8, 20).verifying(Verify::WherePossible),
+            &[FORGES],
+            hears_only_the_liar,
+        ));
+    }
+}
+
+#[test]
+fn a_liar_that_says_it_is_leaving_and_stays_has_no_part_in_the_unverified_blocks() {
+    for (spans, liars) in [(&[ALL][..], ALL), (&[FRONT, BACK], FRONT), (&[FRONT, BACK, BACK], FRONT)] {
+        let mut double = Bench::costing(LIAR, liars, 0.1);
+        double.peer.leave(double.now);
+        let mut farewell = Some(double.peer.advert().clone());
+        let answer =
+            ask_while(&mut with_liar(spans, liars), by_default(), &[FORGES], |swarm, _, envelope| {
+                if matches!(envelope.message, Message::Outputs { .. }) {
+                    swarm.gossip(farewell.take());
+                }
+                !matches!(envelope, Envelope { from: LIAR, message: Message::Pong { .. }, .. })
+            });
+        assert!(answer.is_right, "{answer:?}");
+        assert!(answer.unverified.last().is_some_and(|(at, spans)| *at == 0 && spans[0].covers(liars)));
+    }
+}
+
+#[test]
+fn a_holder_that_joins_takes_no_unverified_blocks_over_and_confirms_the_next_session() {
+    let mut swarm = honest(&[ALL]);
+    swarm.sampling = Duration::from_millis(20);
+    let long = Request { max_tokens: 2000, ..by_default() };
+    let answer = ask_while(&mut swarm, long, &[FORGES], |swarm, results, _| {
+        if results >= 5 && swarm.peers.len() == 1 {
+            join(swarm, LIAR, ALL);
+        }
+        true
+    });
+    answer.is_right_but_for(&[ALL]);
+    assert_eq!(answer.replicas.len(), 1);
+    ask(&mut swarm, by_default(), &[]).is_right_but_for(&[]);
+}
+
+#[test]
+fn a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again() {
+    let mut swarm = honest(&[BACK, BACK]);
+    join(&mut swarm, LIAR, ALL);
+    let mut has_answered = false;
+    let answer = ask_while(&mut swarm, by_default(), &[Lie::FailsKnownAnswers], |_, _, envelope| {
+        !matches!(envelope, Envelope { from: LIAR, message: Message::Answers { .. }, .. })
+            || !std::mem::replace(&mut has_answered, true)
+    });
+    assert_eq!(
+        answer.results.last(),
+        Some(&SessionEvent::Failed(GenerateError::NoWitness { blocks: FRONT }))
+    );
+}
+
+#[test]
+fn a_request_that_fits_a_sole_holder_twice_is_served_beside_a_liar_and_a_longer_one_is_told_the_limit() {
+    let [fits, too_long] = [512, 513].map(|positions| {
+        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (Span::new(3, 8), 1024)]);
+        join(&mut swarm, LIAR, FRONT);
+        ask(&mut swarm, request(positions - 19, 20).verifying(Verify::WherePossible), &[FORGES])
+    });
+    fits.is_right_but_for(&[BACK]);
+    let limit = GenerateError::TooLarge { positions: 513, most_positions: 512, blocks: BACK };
+    assert_eq!(too_long.error(), Some(&limit));
+}
+
+#[test]
+fn sole_holders_that_have_all_blocks_between_them_refuse_nothing_that_fits_once() {
+    for (positions, unverified) in [(300, BACK), (512, BACK), (513, ALL), (1024, ALL)] {
+        let request = request(positions - 19, 20).verifying(Verify::WherePossible);
+        ask(&mut sized(&[(ALL, 1024), (FRONT, 1024)]), request, &[]).is_right_but_for(&[unverified]);
+    }
+}
