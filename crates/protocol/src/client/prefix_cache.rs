@@ -4,14 +4,17 @@
 //! A peer lets only the client that made a replica start from it, and never looks one up by its content. So a stranger can
 //! neither poison a prefix nor learn from timing that somebody has asked it. The running hash of the new session's first
 //! row proves at every hop that the prefix is the right one.
+//!
+//! A verified session starts only from another verified one, and takes over its [`Lineage`] with its replicas.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_model::PAGE_POSITIONS;
 
+use super::sole_holders::SoleHolders;
 use crate::activation_log::ActivationLog;
-use crate::{Advert, Footprint, Parent, ReplicaId, Span};
+use crate::{Advert, Footprint, NodeId, Parent, ReplicaId, Request, Span};
 
 /// Beyond either, the least recently used session is forgotten.
 const MOST_SESSIONS: usize = 1024;
@@ -30,7 +33,35 @@ struct Finished {
     scope: u64,
     /// Those that have passed the blocks.
     tokens: Vec<u32>,
-    replicas: Vec<Retained>,
+    /// Each with the index of its chain.
+    replicas: Vec<(usize, Retained)>,
+    /// None unless it was verified.
+    lineage: Option<Lineage>,
+}
+
+/// Who has had a part in a verified session's KV caches.
+#[derive(Clone)]
+pub(super) struct Lineage {
+    /// For each chain, the peers that the other must never use.
+    pub peers: Vec<Vec<NodeId>>,
+    /// Those whose work nobody has confirmed.
+    pub sole: SoleHolders,
+}
+
+/// What a new session starts from.
+#[derive(Default)]
+pub(super) struct Prefix {
+    /// Each with the index of its chain.
+    pub replicas: Vec<(usize, Retained, Parent)>,
+    pub lineage: Option<Lineage>,
+}
+
+impl Finished {
+    fn may_serve(&self, request: &Request) -> bool {
+        let is_confirmed = |it: &Lineage| it.sole.is_empty() || request.trusts_sole_holders;
+        self.scope == request.cache_scope
+            && (!request.verified || self.lineage.as_ref().is_some_and(is_confirmed))
+    }
 }
 
 /// A closed replica that its peer was asked to retain.
@@ -51,51 +82,62 @@ impl PrefixCache {
         PrefixCache { sessions: VecDeque::new(), tokens: 0, most_saved_rows }
     }
 
-    pub fn insert(&mut self, scope: u64, tokens: Vec<u32>, replicas: Vec<Retained>) {
+    pub fn insert(
+        &mut self,
+        scope: u64,
+        tokens: Vec<u32>,
+        replicas: Vec<(usize, Retained)>,
+        lineage: Option<Lineage>,
+    ) {
         self.tokens += tokens.len();
-        self.sessions.push_back(Finished { scope, tokens, replicas });
+        self.sessions.push_back(Finished { scope, tokens, replicas, lineage });
         while self.sessions.len() > MOST_SESSIONS || self.tokens > MOST_TOKENS {
             self.tokens -= self.sessions.pop_front().expect("it is over its limit").tokens.len();
         }
         let mut saved_rows = 0;
-        for replica in self.sessions.iter_mut().rev().flat_map(|session| &mut session.replicas) {
+        for (_, replica) in self.sessions.iter_mut().rev().flat_map(|session| &mut session.replicas) {
             saved_rows += replica.inputs.as_ref().map_or(0, |log| u64::from(log.end()));
             replica.inputs.take_if(|_| saved_rows > self.most_saved_rows);
         }
     }
 
-    /// The replicas to start `prompt` from. A session that the prompt continues is used up, and any other stays.
-    pub fn take(&mut self, scope: u64, prompt: &[u32]) -> Vec<(Retained, Parent)> {
+    /// The replicas to start a request from. A session that its prompt continues is used up, and any other stays.
+    pub fn take(&mut self, request: &Request) -> Prefix {
         // The prompt's last position is always computed, since the first token is picked from its output.
-        let reusable = &prompt[..prompt.len() - 1];
+        let reusable = &request.prompt[..request.prompt.len() - 1];
         let common =
             |session: &Finished| session.tokens.iter().zip(reusable).take_while(|(a, b)| a == b).count();
-        let in_scope = self.sessions.iter().enumerate().filter(|(_, session)| session.scope == scope);
+        let in_scope = self.sessions.iter().enumerate().filter(|(_, session)| session.may_serve(request));
         let worthwhile =
             in_scope.map(|(index, session)| (common(session), index)).filter(|&(common, index)| {
                 common >= PAGE_POSITIONS as usize || common == self.sessions[index].tokens.len()
             });
-        let Some((common, index)) = worthwhile.max() else { return Vec::new() };
+        let Some((common, index)) = worthwhile.max() else { return Prefix::default() };
         let mut session = self.sessions.remove(index).expect("just seen");
         self.tokens -= session.tokens.len();
         let is_kept = common + (PAGE_POSITIONS as usize) <= session.tokens.len();
-        let child = |it: &mut Retained| {
+        let child = |(chain, it): &mut (usize, Retained)| {
             let inputs = it.inputs.take_if(|_| !is_kept);
             (
+                *chain,
                 Retained { advert: it.advert.clone(), inputs, ..*it },
                 Parent { id: it.id, positions: common as u32, is_kept },
             )
         };
-        let parents = session.replicas.iter_mut().map(child).collect();
+        let replicas = session.replicas.iter_mut().map(child).collect();
         if is_kept {
-            self.insert(scope, session.tokens, session.replicas);
+            self.insert(session.scope, session.tokens, session.replicas, session.lineage.clone());
         }
-        parents
+        Prefix { replicas, lineage: session.lineage }
     }
 
     pub fn footprint(&self) -> Footprint {
         let replicas = || self.sessions.iter().flat_map(|session| &session.replicas);
-        let saved = replicas().flat_map(|it| &it.inputs).map(ActivationLog::footprint).sum();
-        Footprint::of::<u32>(self.tokens) + Footprint::of::<Retained>(replicas().count()) + saved
+        let saved = replicas().flat_map(|(_, it)| &it.inputs).map(ActivationLog::footprint).sum();
+        let peers = self.sessions.iter().flat_map(|it| &it.lineage).flat_map(|it| &it.peers).map(Vec::len);
+        Footprint::of::<u32>(self.tokens)
+            + Footprint::of::<NodeId>(peers.sum())
+            + Footprint::of::<Retained>(replicas().count())
+            + saved
     }
 }

@@ -1,6 +1,6 @@
 //! Sessions that are verified wherever a block has a second holder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,10 @@ pub struct Answer {
     /// Each with the number of results before it.
     pub unverified: Vec<(usize, Vec<Span>)>,
     pub cached: u32,
+    /// The replicas that were to start from an earlier session's.
+    pub heirs: BTreeSet<ReplicaId>,
+    /// Its routes and witnesses.
+    pub chains: Vec<Vec<(NodeId, Span)>>,
     pub replicas: BTreeMap<ReplicaId, (NodeId, Span)>,
 }
 
@@ -77,7 +81,7 @@ pub fn ask(swarm: &mut Swarm, request: Request, lies: &[Lie]) -> Answer {
 }
 
 /// Each message, with the number of results so far, is first shown to `passes`.
-fn ask_while(
+pub fn ask_while(
     swarm: &mut Swarm,
     request: Request,
     lies: &[Lie],
@@ -91,12 +95,19 @@ fn ask_while(
             Seen::Message(envelope) if passes(swarm, answer.results.len(), &envelope) => {
                 let opened = envelope.opening().map(|spec| (spec.id, (envelope.to, spec.open.unwrap().span)));
                 answer.replicas.extend(opened);
+                let inherits = |it: &&ReplicaSpec| {
+                    it.open.unwrap().parent.is_some_and(|parent| parent.id.session != it.id.session)
+                };
+                answer.heirs.extend(envelope.opening().filter(inherits).map(|spec| spec.id));
                 liar.meddle(answer.results.len(), envelope).into_iter().for_each(|it| swarm.deliver(it));
             }
             Seen::Event(SessionEvent::Unverified(spans)) => {
                 answer.unverified.push((answer.results.len(), spans))
             }
             Seen::Event(SessionEvent::Cached { positions }) => answer.cached = positions,
+            Seen::Event(SessionEvent::Route(chain) | SessionEvent::Witness(chain)) => {
+                answer.chains.push(chain)
+            }
             Seen::Event(event) => answer.results.extend(result(&event)),
             Seen::Message(_) | Seen::Nothing => {}
         }

@@ -19,6 +19,7 @@ use relay_model::{Digest, NotFinite};
 use self::notices::Notices;
 use self::standstill::Standstill;
 use self::stream::{Phase, Stream};
+use super::prefix_cache::Prefix;
 use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
@@ -52,15 +53,11 @@ pub(super) struct Session {
 impl Session {
     pub fn new(now: Time, shared: &mut Shared, id: SessionId, request: Request) -> Session {
         let mut verifier = Verifier::new(now, shared, &request);
-        let retained = if request.reuses_cache() {
-            shared.prefix_cache.take(request.cache_scope, &request.prompt)
-        } else {
-            Vec::new()
-        };
-        let inherited = retained.first().map_or(0, |(_, parent)| parent.positions);
-        retained
-            .into_iter()
-            .for_each(|(retained, parent)| verifier.lead_mut().adopt(shared, id, retained, parent));
+        // A tap needs the outputs of every position.
+        let prefix =
+            if request.tap.is_none() { shared.prefix_cache.take(&request) } else { Prefix::default() };
+        let inherited = prefix.replicas.first().map_or(0, |(.., parent)| parent.positions);
+        verifier.adopt(shared, id, prefix);
         Session {
             stream: Stream::new(now, &shared.config, id, request, shared.rng.random()),
             verifier,
@@ -145,7 +142,7 @@ impl Session {
         if index == 0 {
             self.stream.pace.on_first_token(wait_ms);
         }
-        let reused = if index == 0 { self.verifier.lead().prefilled(self.stream.length()).1 } else { 0 };
+        let reused = if index == 0 { self.verifier.reused(self.stream.length()) } else { 0 };
         if reused > 0 {
             self.tell(now, shared, SessionEvent::Cached { positions: reused });
         }
@@ -284,7 +281,8 @@ impl Session {
         // A turn that is refused will be asked again, and must then still find the turns before it.
         let is_unstarted = self.stream.phase == Phase::Admitting;
         let positions = if is_unstarted { self.inherited } else { positions };
-        let is_reusable = self.stream.request.reuses_cache() && positions > 0;
+        let is_reusable = self.stream.request.tap.is_none() && positions > 0;
+        let lineage = self.stream.request.verified.then(|| self.verifier.lineage());
         // Refilling standbys and saved inputs at every turn of a conversation would cost more than the turns do.
         let mut retained = self.verifier.close(now, shared, |replica| {
             is_reusable
@@ -295,13 +293,14 @@ impl Session {
                 }
         });
         if self.inherited == 0 {
-            retained.iter_mut().for_each(|it| it.inputs = None);
+            retained.iter_mut().for_each(|(_, it)| it.inputs = None);
         }
         if !retained.is_empty() {
             shared.prefix_cache.insert(
                 self.stream.request.cache_scope,
                 token_ids(&self.stream.tokens, positions),
                 retained,
+                lineage,
             );
         }
         self.stream.phase = Phase::Closed;
@@ -317,12 +316,5 @@ impl Session {
     fn tell(&mut self, now: Time, shared: &mut Shared, event: SessionEvent) {
         self.notices.on_told(now, &event);
         shared.outbox.push(now, Output::Event((self.stream.id, event)));
-    }
-}
-
-impl Request {
-    /// A verified session trusts no KV cache that it has not seen confirmed, and a tap needs the outputs of every position.
-    fn reuses_cache(&self) -> bool {
-        !self.verified && self.tap.is_none()
     }
 }

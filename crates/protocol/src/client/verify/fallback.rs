@@ -93,12 +93,15 @@ impl Verifier {
         let keeps_all = self.sole.iter().all(|(peer, span)| sole.trusts(peer, span));
         self.sole = sole;
         match (std::mem::replace(&mut self.quorum, quorum), quorum) {
-            (1, 1) => {}
-            (_, 1) => self.drop_witness(now, shared, progress),
+            (1, 1) if keeps_all || !progress.may_be_refused => {}
+            (_, 1) if keeps_all => self.drop_witness(now, shared, progress),
             _ if keeps_all => {}
             _ => {
-                let blocks = shared.config.model.blocks;
-                self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(blocks)));
+                if quorum > 1 {
+                    let blocks = shared.config.model.blocks;
+                    self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(blocks)));
+                }
+                self.shown.clear();
                 self.sides.push(Side::new(self.lead().restarted(now, shared, progress), false));
                 self.start_anew(now, shared, progress, vec![Vec::new(); quorum]);
             }

@@ -17,6 +17,7 @@ mod doubts;
 mod fallback;
 mod known_answers;
 mod partition;
+mod reuse;
 mod second_opinion;
 mod side;
 
@@ -29,9 +30,7 @@ use self::known_answers::KnownAnswers;
 use self::second_opinion::SecondOpinion;
 use self::side::Side;
 use super::pipeline::Pipeline;
-use super::prefix_cache::Retained;
 use super::progress::{CatchUp, Progress, WaitReason};
-use super::replica::Replica;
 use super::shared::Shared;
 use super::sole_holders::SoleHolders;
 use crate::activation_log::ActivationLog;
@@ -271,18 +270,6 @@ impl Verifier {
 
     pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         self.pipelines().for_each(|pipeline| pipeline.on_token(now, shared, progress));
-    }
-
-    pub fn close(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        retain: impl Fn(&Replica) -> bool,
-    ) -> Vec<Retained> {
-        let is_beyond_doubt = self.known_answers.is_none();
-        self.pipelines()
-            .flat_map(|pipeline| pipeline.close(now, shared, |replica| is_beyond_doubt && retain(replica)))
-            .collect()
     }
 
     /// Settles disputes and advances every pipeline. Says when to be called again. While a token is being picked, the outputs
