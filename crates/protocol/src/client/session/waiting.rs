@@ -222,7 +222,7 @@ impl Session {
         let waited = self.stream.waited(now);
         let is_in_touch = shared.is_in_touch(now, self.stream.waiting_since);
         if self.stream.phase == Phase::Admitting
-            && let Some(error) = self.fit_to_swarm(shared)
+            && let Some(error) = self.fit_to_swarm(shared).or_else(|| self.fit_to_witnesses(now, shared))
         {
             return self.fail(now, shared, error);
         }
@@ -315,6 +315,20 @@ impl Session {
             return Some(GenerateError::TooLarge { positions, most_positions, blocks });
         }
         self.stream.request.max_tokens = most_positions + 1 - prompt;
+        None
+    }
+
+    /// The same where a second holder is too small. Like a full one, that brings no fallback about.
+    fn fit_to_witnesses(&mut self, now: Time, shared: &Shared) -> Option<GenerateError> {
+        if !self.stream.request.trusts_sole_holders || self.stream.chains == 1 {
+            return None;
+        }
+        let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
+        let (most, blocks) = self.verifier.witness_room(shared, likely)?;
+        if !self.stream.names_no_limit || most < self.stream.length() {
+            return Some(GenerateError::NoWitness { blocks });
+        }
+        self.stream.request.max_tokens = most + 1 - self.stream.length();
         None
     }
 }

@@ -153,6 +153,25 @@ impl Verifier {
             .filter(|_| !self.awaits_census && alone(shared, &self.sole, self.lead().blocks()).is_none())
     }
 
+    /// The same if some verified blocks have a second holder, but none with room for `positions`.
+    pub fn witness_room(&self, shared: &Shared, positions: u32) -> Option<(u32, Span)> {
+        let second_largest = |block| {
+            let holders = || shared.discovery.membership().possible_holders(Span::new(block, block + 1));
+            if self.sole.of(block).is_some()
+                || holders().filter(|it| it.cache_positions >= positions).nth(1).is_some()
+            {
+                return None;
+            }
+            let mut caches = Vec::from_iter(holders().map(|it| it.cache_positions));
+            caches.sort_unstable();
+            Some((*caches.iter().nth_back(1)?, Span::new(block, block + 1)))
+        };
+        let rooms = self.lead().blocks().blocks().filter_map(second_largest);
+        let least = rooms
+            .reduce(|a, b| if (a.0, a.1.end) == (b.0, b.1.start) { (a.0, a.1.hull(b.1)) } else { a.min(b) });
+        least.filter(|_| !shared.discovery.is_refreshing())
+    }
+
     /// Whether the sole holders could cache the session for so many `chains`.
     pub(super) fn has_room_for(&self, shared: &Shared, progress: &Progress<'_>, chains: usize) -> bool {
         room(shared, &self.sole, chains as u32).is_none_or(|(most, _)| most >= progress.expected_length())
