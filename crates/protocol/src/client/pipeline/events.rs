@@ -235,6 +235,7 @@ impl Pipeline {
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
         let watch = live_source.map(|it| SourceWatch::new(now, shared, it, replica));
+        let ends = live_source.map(|it| [it.peer(), replica.peer()]);
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
@@ -268,7 +269,9 @@ impl Pipeline {
         if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
             replica.copy_serial += 1;
         }
-        self.watch_source(now, progress, status, watch);
+        let silence = Duration::from_millis(status.source_silent_ms.into());
+        let silence = ends.map_or(silence, |ends| silence_of_link(now, shared, ends, silence));
+        self.watch_source(now, progress, epoch, silence, watch);
     }
 
     /// Bridges the way from a hop's source if the hop has not heard that for too long. There is no `watch` unless the source is live.
@@ -276,14 +279,14 @@ impl Pipeline {
         &mut self,
         now: Time,
         progress: &Progress<'_>,
-        status: &Status,
+        epoch: u32,
+        silence: Duration,
         watch: Option<SourceWatch>,
     ) {
-        let is_in_route = self.route().iter().any(|hop| hop.epoch == status.id.epoch);
-        let replica = self.replicas.get_mut(status.id.epoch).expect("just seen");
+        let is_in_route = self.route().iter().any(|hop| hop.epoch == epoch);
+        let replica = self.replicas.get_mut(epoch).expect("just seen");
         let (patience, link) = (watch.map(|it| it.patience), watch.and_then(|it| it.link));
         let cut_after = watch.and_then(|it| it.cut_after);
-        let silence = Duration::from_millis(status.source_silent_ms.into());
         if is_in_route {
             let was_bridged = replica.feeder.is_bridged();
             replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
@@ -406,6 +409,13 @@ impl Pipeline {
     }
 }
 
+/// The part of a `silence` between two peers in which the client heard both. The rest says nothing of the way between them.
+fn silence_of_link(now: Time, shared: &Shared, ends: [NodeId; 2], silence: Duration) -> Duration {
+    let [source, reader] = ends.map(|peer| shared.detector.absence_after(now.saturating_sub(silence), peer));
+    // Only a reader that has heard its source reports no silence at all, and that ends a bridge.
+    silence.saturating_sub(source.max(reader)).max(silence.min(Duration::from_millis(1)))
+}
+
 /// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
 fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Duration> {
     let between_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
@@ -427,6 +437,22 @@ mod tests {
             rig.pipeline.replanner.take(Time::ZERO).has_news
         });
         assert_eq!(has_news, [false, true]);
+    }
+
+    #[test]
+    fn a_hop_is_not_bridged_for_a_silence_that_its_client_shared() {
+        let is_bridged = [(false, 20_200), (true, 20_200), (true, 40_000)].map(|(was_cut_off, ms)| {
+            let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK)], &[1, 2]);
+            rig.send_specs();
+            if was_cut_off {
+                rig.shared.silence(1..=2);
+            }
+            (1..=2).for_each(|name| rig.shared.on_answer(at(20_000), id(name), None));
+            let status = Status { source_silent_ms: ms, ..rig.status(2, 1, 0, 0) };
+            rig.tell(at(ms.into()), 2, status);
+            rig.replica(2).feeder.is_bridged()
+        });
+        assert_eq!(is_bridged, [true, false, true]);
     }
 
     #[test]

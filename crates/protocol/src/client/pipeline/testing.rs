@@ -67,7 +67,12 @@ impl Rig {
 
     /// Has a peer answer the spec with this `serial`, once it has computed so many `rows`.
     pub fn answer(&mut self, name: u8, serial: u32, rows: u32, queue_ms: u32) {
-        let status = Status {
+        let status = self.status(name, serial, rows, queue_ms);
+        self.tell(Time::ZERO, name, status);
+    }
+
+    pub fn status(&mut self, name: u8, serial: u32, rows: u32, queue_ms: u32) -> Status {
+        Status {
             id: self.replica(name).id,
             serial,
             received: rows,
@@ -78,9 +83,12 @@ impl Rig {
             has_mismatch: false,
             has_tap: true,
             load: Load::default(),
-        };
+        }
+    }
+
+    pub fn tell(&mut self, now: Time, name: u8, status: Status) {
         let message = Message::Status(Box::new(status));
-        self.pipeline.on_message(Time::ZERO, &mut self.shared, &progress(), id(name), &message);
+        self.pipeline.on_message(now, &mut self.shared, &progress(), id(name), &message);
     }
 
     fn chain(&self, names: &[u8]) -> Vec<Chosen> {
