@@ -225,6 +225,7 @@ impl Search<'_> {
                 .iter()
                 .any(|it| it.purpose == Purpose::Idle && it.is_granted() && it.exchange.is_due()),
             has_target: !replicas.target.is_empty(),
+            is_target_broken: !replicas.target.is_empty() && !replicas.is_sound(shared, &replicas.target),
         }
     }
 
@@ -265,13 +266,15 @@ struct Signs {
     /// The peer of an idle replica is back.
     has_returned: bool,
     has_target: bool,
+    /// The target has lost a hop, so it will never be ready.
+    is_target_broken: bool,
 }
 
 /// Whether a search is urgent. None if there is no reason for one.
 fn urgency(situation: Situation, signs: Signs) -> Option<bool> {
     let is_degraded =
         signs.is_troubled || signs.may_migrate && signs.route_ms > DEGRADED * situation.token_ms;
-    let has_news = situation.occasion.has_news || signs.has_returned;
+    let has_news = situation.occasion.has_news || signs.has_returned || signs.is_target_broken;
     let is_migration_due =
         signs.may_migrate && (situation.occasion.is_review || has_news || signs.has_target);
     (is_degraded || is_migration_due || situation.stage.is_waiting() && has_news)
@@ -385,6 +388,21 @@ mod tests {
             }
         });
         assert_eq!(chosen, [Some(id(2)), Some(id(1))]);
+    }
+
+    #[test]
+    fn a_session_that_waits_for_a_replay_searches_again_if_its_target_loses_a_hop() {
+        let searches = [false, true].map(|is_lost| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
+            rig.aim_at(&[2, 3]);
+            if is_lost {
+                let epoch = rig.replica(3).id.epoch;
+                rig.pipeline.replicas.remove(epoch);
+            }
+            let replaying = Situation { stage: Stage::CatchingUp, ..Situation::default() };
+            matches!(rig.decide(&progress(), replaying), Decision::Aim(_))
+        });
+        assert_eq!(searches, [false, true]);
     }
 
     #[test]
