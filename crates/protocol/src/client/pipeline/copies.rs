@@ -14,6 +14,8 @@ use crate::{Advert, Coordinates, Span};
 const FEWEST_HEIRS: usize = 3;
 /// A failover to another region costs this many round trips there: the switch, and the first tokens.
 const DETOUR_ROUND_TRIPS: f32 = 4.0;
+/// Peers differ in speed by less than this factor, unless one has been slowed down or lies.
+pub(super) const SPEEDS_DIFFER: f32 = 5.0;
 
 pub(super) struct Lottery<'a, 'b> {
     pub model: &'a CostModel,
@@ -73,10 +75,17 @@ impl<'a, 'b> Lottery<'a, 'b> {
 
     fn heirs(&self, part: Span, pause_ms: f32) -> Vec<Heir<'a, 'b>> {
         let is_fit = |it: &&Choice<'_>| it.span.covers(part) && it.doubt == 0.0 && it.stuck_ms == 0.0;
-        self.holders.iter().filter(is_fit).filter_map(|it| self.heir(it, part, pause_ms)).collect()
+        let block_ms = |it: &Choice<'_>| self.model.predict(it.advert, self.length, 0.0).row_per_block;
+        let mut fit = Vec::from_iter(self.holders.iter().filter(is_fit).map(|it| (it, block_ms(it))));
+        fit.sort_by(|a, b| a.1.total_cmp(&b.1));
+        // A standby is never timed, so one that boasted would win every draw.
+        let least_ms =
+            fit.get(fit.len() / 2).map_or(0.0, |median| median.1 / SPEEDS_DIFFER).max(f32::EPSILON);
+        fit.into_iter().filter_map(|(it, ms)| self.heir(it, ms.max(least_ms), part, pause_ms)).collect()
     }
 
-    fn heir(&self, choice: &'b Choice<'a>, part: Span, pause_ms: f32) -> Option<Heir<'a, 'b>> {
+    /// `block_ms` is what one row takes there through one block.
+    fn heir(&self, choice: &'b Choice<'a>, block_ms: f32, part: Span, pause_ms: f32) -> Option<Heir<'a, 'b>> {
         let (advert, load, length) = (choice.advert, self.model.load(choice.advert), self.length as f32);
         let (here, there, cache) = (self.lost.coordinates, advert.coordinates, advert.cache_positions as f32);
         let detour_ms = DETOUR_ROUND_TRIPS * Coordinates::far_ms(here, there)
@@ -84,7 +93,6 @@ impl<'a, 'b> Lottery<'a, 'b> {
         if detour_ms >= pause_ms {
             return None;
         }
-        let block_ms = self.model.predict(advert, self.length, 0.0).row_per_block.max(f32::EPSILON);
         // Other sessions have other taps, and call on all of the hop's blocks that it holds.
         let in_time = (pause_ms - detour_ms) / (block_ms * f32::from(choice.span.len()));
         let rooms = [(STANDBYS_FILL - load.cache_share) * cache, in_time];

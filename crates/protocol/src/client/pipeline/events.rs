@@ -115,8 +115,7 @@ impl Pipeline {
                 replica.advert = advert.clone();
             }
         }
-        if self.replicas.has_bare_hop() {
-            self.standbys.on_missing(now);
+        if self.standbys.on_membership_changed(now) {
             self.reconcile_at = now;
         }
         if is_affected {

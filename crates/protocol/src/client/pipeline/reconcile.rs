@@ -404,9 +404,10 @@ impl Pipeline {
     }
 
     fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
-        self.standbys.on_planned();
+        self.standbys.on_planned(false);
         if shared.config.strategy.standbys {
-            let wanted = standbys::wanted(now, shared, progress, self.context());
+            let (wanted, is_lacking) = standbys::wanted(now, shared, progress, self.context());
+            self.standbys.on_planned(is_lacking);
             self.replicas.set_standbys(now, shared, progress, wanted);
             if self.replicas.cut_back_orphans(now, shared) {
                 self.plan_standbys(now, shared, progress);

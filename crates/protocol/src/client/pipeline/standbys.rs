@@ -1,8 +1,8 @@
 //! Which standbys a pipeline wants, and when it thinks about them again.
 
 use super::choices::{Choices, Context};
-use super::copies::Lottery;
-use super::replicas::Chosen;
+use super::copies::{Lottery, SPEEDS_DIFFER};
+use super::replicas::{Chosen, Fallback};
 use crate::client::planner::Choice;
 use crate::client::progress::Progress;
 use crate::client::replica::Replica;
@@ -11,14 +11,13 @@ use crate::limits::{RISKY_PAUSE, STANDBY_RETRY};
 use crate::time::to_ms;
 use crate::{PeerState, Role, Span, Time};
 
-/// Peers differ by less than this factor in speed, unless one has been slowed down.
-const SLOWEST_COPY: f32 = 5.0;
-
 #[derive(Default)]
 pub(super) struct Standbys {
     due: Option<Time>,
     /// When the next that is lost or refused may be replaced.
     rested: Time,
+    /// The last plan found none for some hop that should have them.
+    is_lacking: bool,
 }
 
 impl Standbys {
@@ -43,30 +42,39 @@ impl Standbys {
         }
     }
 
-    pub fn on_planned(&mut self) {
-        self.due = None;
+    /// A holder may have come for a hop that lacks standbys. True if there is such a hop.
+    pub fn on_membership_changed(&mut self, now: Time) -> bool {
+        if self.is_lacking {
+            self.on_missing(now);
+        }
+        self.is_lacking
+    }
+
+    pub fn on_planned(&mut self, is_lacking: bool) {
+        (self.due, self.is_lacking) = (None, is_lacking);
     }
 }
 
-/// The standbys of each hop of the route, by the hop's epoch. Where a hop should have some and none are found, suspects are asked
-/// whether they are back.
+/// The standbys of each hop of the route, by the hop's epoch, and whether a hop lacks some that it should have. For such a hop,
+/// suspects are asked whether they are back.
 pub(super) fn wanted(
     now: Time,
     shared: &mut Shared,
     progress: &Progress<'_>,
     context: Context<'_>,
-) -> Vec<(u32, Option<Vec<Chosen>>)> {
-    let mut wanted = Vec::new();
+) -> (Vec<Fallback>, bool) {
+    let (mut wanted, mut is_any_lacking) = (Vec::new(), false);
     for (index, hop) in context.replicas.hops().enumerate() {
         let Some(hop) = hop else { continue };
         let cover = Cover { now, shared, progress, context, index, hop };
         let (standbys, is_lacking) = cover.kept().map_or_else(|| cover.search(), |kept| (Some(kept), false));
         if is_lacking {
+            is_any_lacking = true;
             shared.probe_returned_holders(now, hop.span);
         }
         wanted.push((hop.id.epoch, standbys));
     }
-    wanted
+    (wanted, is_any_lacking)
 }
 
 /// The choice of one hop's standbys.
@@ -165,7 +173,7 @@ impl Cover<'_> {
                 length - copy.progress(length).1,
             )
         });
-        its_ms > to_ms(RISKY_PAUSE).max(SLOWEST_COPY * usual_ms)
+        its_ms > to_ms(RISKY_PAUSE).max(SPEEDS_DIFFER * usual_ms)
     }
 
     /// Whether each standby of a chain would keep up: it reads the route itself, or a standby that is warm.
@@ -193,7 +201,7 @@ mod tests {
     impl Rig {
         /// Plans its standbys, and gives each one's peer and blocks, and the peer that it is to read.
         fn standbys(&mut self) -> Vec<(u8, Span, Option<u8>)> {
-            let wanted = wanted(Time::ZERO, &mut self.shared, &progress(), self.pipeline.context());
+            let (wanted, _) = wanted(Time::ZERO, &mut self.shared, &progress(), self.pipeline.context());
             let replicas = &mut self.pipeline.replicas;
             replicas.set_standbys(Time::ZERO, &mut self.shared, &progress(), wanted);
             let name = |it: &Replica| it.peer().0[0];
@@ -230,7 +238,7 @@ mod tests {
     fn a_lost_standby_is_replaced_at_once_and_the_next_after_a_rest() {
         let mut standbys = Standbys::default();
         let dues = [100, 200].map(|ms| {
-            standbys.on_planned();
+            standbys.on_planned(false);
             standbys.on_missing(at(ms));
             standbys.due()
         });

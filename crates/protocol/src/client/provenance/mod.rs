@@ -209,6 +209,18 @@ mod tests {
     }
 
     #[test]
+    fn nor_while_the_route_may_still_be_reading_its_tap() {
+        let mut all = swarm();
+        show(&mut all, [0, 4, 5]);
+        (all[1].0.span, all[5].0.is_leaving_source) = (Span::new(1, 3), true);
+        let is_exposure = [None, Some(2)].map(|tap| {
+            all[1].0.tap = tap;
+            would_expose_route(&all, &all[1], &all[3])
+        });
+        assert_eq!(is_exposure, [false, true]);
+    }
+
+    #[test]
     fn any_other_replica_that_may_still_be_reading_it_is_an_orphan_for_good() {
         let mut all = swarm();
         show(&mut all, [0, 4, 5]);

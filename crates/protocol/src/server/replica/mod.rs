@@ -138,6 +138,9 @@ impl Replica {
         self.acknowledged = self.acknowledged.max(length);
         self.is_cold &= self.spec.role == Role::Standby;
         self.report_at = (self.caught_up() + DECODE_ROWS < length).then_some(length);
+        if self.spec.role == Role::Standby && !self.is_cold && self.computed == 0 && self.inputs.end() > 0 {
+            self.warm();
+        }
         self.follow_spec(now, out, &old);
         let own = (self.client, self.spec.id);
         match self.spec.copy {
