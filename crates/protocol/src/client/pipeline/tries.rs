@@ -8,6 +8,8 @@
 
 use std::time::Duration;
 
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
 use crate::client::shared::Shared;
 use crate::membership::Membership;
 use crate::{Advert, NodeId, SourceIp, Span, Time};
@@ -57,10 +59,8 @@ impl Tries {
         let membership = shared.discovery.membership();
         let recent = self.tries.iter().filter(|it| now - it.at < MEMORY);
         let tries: Vec<_> = recent.map(|it| (it, membership.heard_at(it.peer))).collect();
-        let is_of_many = |&(one, source): &Heard| {
-            let is_alike = |it: &&Heard| it.0.machine == one.machine || is_same_address(it.1, source);
-            tries.iter().filter(is_alike).count() > FREE_TRIES
-        };
+        let places = Places::of(&tries);
+        let is_of_many = |one: &Heard| places.tries_like(one) > FREE_TRIES;
         // A swarm on one machine has nowhere else to turn to.
         let mut machines = membership.holders(blocks).map(|it| it.contact.address.machine());
         let by_machine =
@@ -79,6 +79,33 @@ impl Tries {
 
 /// A try, and the address at which the client has heard its peer, if it has.
 type Heard<'a> = (&'a Try, Option<SourceIp>);
+
+/// How many tries there were at each machine, at each address, and at each pair of the two.
+struct Places(FxHashMap<Place, usize>);
+
+/// `None` stands for any.
+type Place = (Option<u64>, Option<SourceIp>);
+
+impl Places {
+    fn of(tries: &[Heard]) -> Places {
+        let mut counts = FxHashMap::with_capacity_and_hasher(3 * tries.len(), FxBuildHasher);
+        for place in tries.iter().flat_map(Places::around).flatten() {
+            *counts.entry(place).or_default() += 1;
+        }
+        Places(counts)
+    }
+
+    /// How many had the machine or the address of this `one`, which is among them.
+    fn tries_like(&self, one: &Heard) -> usize {
+        let [machine, address, both] = Places::around(one).map(|place| place.map_or(0, |it| self.0[&it]));
+        machine + address - both
+    }
+
+    fn around(&(one, source): &Heard) -> [Option<Place>; 3] {
+        let (machine, address) = (Some(one.machine), own_address(source));
+        [Some((machine, None)), address.map(|_| (None, address)), address.map(|_| (machine, address))]
+    }
+}
 
 pub(super) struct Blame<'a> {
     now: Time,
@@ -114,7 +141,12 @@ impl Blame<'_> {
     }
 }
 
-/// Whether two peers have answered from one address. All circuits share the default one, so there the adverts must tell.
+/// Whether two peers have answered from one address.
 fn is_same_address(one: Option<SourceIp>, other: Option<SourceIp>) -> bool {
-    one == other && one.is_some_and(|it| it != SourceIp::default())
+    one == other && own_address(one).is_some()
+}
+
+/// All circuits share the default address, so there the adverts must tell.
+fn own_address(source: Option<SourceIp>) -> Option<SourceIp> {
+    source.filter(|&it| it != SourceIp::default())
 }
