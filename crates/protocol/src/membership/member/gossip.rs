@@ -113,7 +113,6 @@ impl Gossip {
     pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local, successor: Option<&Contact>) {
         self.partners.iter_mut().flat_map(|partner| &mut partner.reply_due).for_each(|due| *due += late);
         if now >= self.next_sync {
-            self.next_sync = now + GOSSIP_PERIOD + 2 * local.table.lag;
             self.sync_round(now, local);
         }
         if !self.to_push.is_empty() && !self.partners.is_empty() {
@@ -134,7 +133,9 @@ impl Gossip {
         }
     }
 
-    fn sync_round(&mut self, now: Time, local: &mut Local) {
+    /// Replaces the partners that are silent or old, and syncs with the next in turn.
+    pub fn sync_round(&mut self, now: Time, local: &mut Local) {
+        self.next_sync = now + GOSSIP_PERIOD + 2 * local.table.lag;
         let silent =
             self.partners.extract_if(.., |partner| partner.reply_due.is_some_and(|due| due <= now)).count();
         if now >= self.next_rotation && self.has_synced() {

@@ -147,6 +147,11 @@ impl Member {
         self.update(now, |advert| (advert.contact.address, advert.circuit) = (address, circuit));
     }
 
+    /// Asks a gossip partner for whatever this peer has yet to hear.
+    pub fn refresh(&mut self, now: Time) {
+        self.gossip.iter_mut().for_each(|gossip| gossip.sync_round(now, &mut self.local));
+    }
+
     /// Pings a peer. [`Membership::has_answered_ping`] tells the result.
     pub fn ping(&mut self, now: Time, to: &Contact) {
         self.local.introduce(now, to);
