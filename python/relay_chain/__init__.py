@@ -5,6 +5,7 @@
 (2, 13, 32)
 """
 
-from .client import Client, RelayError
+from .arguments import RelayError
+from .client import Client
 
 __all__ = ["Client", "RelayError"]

@@ -24,8 +24,12 @@ impl Reply for Completion {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Completion), ApiError> {
         let prompts = order::prompts(fields, "prompt", &served.model)?;
         let own_limit = (fields.take("max_tokens")?, "max_tokens");
+        let is_lifted = order::lifts_limit(fields);
         let (max_tokens, limit_field) = order::limit(fields, own_limit)?;
-        let max_tokens = max_tokens.unwrap_or(COMPLETION_TOKENS);
+        let is_cut_to_fit = is_lifted && max_tokens.is_none();
+        let longest = prompts.iter().map(Vec::len).max().unwrap_or(0) as u32;
+        let room = served.model.info().context.saturating_sub(longest);
+        let max_tokens = max_tokens.unwrap_or(if is_cut_to_fit { room } else { COMPLETION_TOKENS });
         let (logprobs, echo) = (fields.within("logprobs", 0..=order::MOST_LOGPROBS)?, fields.flag("echo")?);
         // Scoring a prompt is work enough, with no token to follow.
         let limit = max_tokens.max((echo && logprobs.is_some()).into());
@@ -39,6 +43,7 @@ impl Reply for Completion {
             prompts,
             n,
             max_tokens,
+            is_cut_to_fit,
             stops,
             logprobs,
             echo,

@@ -12,7 +12,7 @@ use crate::error::ApiError;
 
 /// Fields that shape an answer with OpenAI, Anthropic, vLLM, llama.cpp or transformers, each with the values that
 /// change nothing. Some endpoints here obey some of them; none may ignore one.
-const UNSUPPORTED: [(&str, &str); 7] = [
+const UNSUPPORTED: [(&str, &str); 8] = [
     (
         "n best_of num_beams num_return_sequences typical_p typ_p tfs tfs_z repeat_penalty length_penalty \
          encoder_repetition_penalty guidance_scale",
@@ -22,22 +22,33 @@ const UNSUPPORTED: [(&str, &str); 7] = [
         "min_tokens min_length min_new_tokens min_keep top_a top_n_sigma mirostat mirostat_mode dry_multiplier \
          xtc_probability dynatemp_range smoothing_factor epsilon_cutoff eta_cutoff penalty_alpha no_repeat_ngram_size \
          n_probs logprobs top_logprobs echo use_beam_search include_stop_str_in_output background \
-         split_special_tokens",
+         split_special_tokens output_hidden_states return_hidden_states output_attentions output_scores output_logits",
         "[0, false]",
     ),
-    ("do_sample skip_special_tokens add_generation_prompt parse_special normalize", "[true]"),
+    (
+        "do_sample skip_special_tokens add_generation_prompt parse_special normalize normalize_embeddings",
+        "[true]",
+    ),
     (
         "suffix tools functions stop stop_sequences stop_token_ids bad_words allowed_token_ids samplers grammar \
          json_schema guided_json guided_regex guided_choice guided_grammar structured_outputs logits_processors lora \
-         chat_template documents mcp_servers structural_tag prompt_embeds images image_data multimodal_data",
+         chat_template documents mcp_servers structural_tag prompt_embeds images image_data multimodal_data \
+         adapter adapters adapter_id adapter_name adapter_names adapter_path active_adapter lora_id lora_name lora_path \
+         lora_request inputs_embeds input_embeds input_ids prompt_token_ids attention_mask position_ids past_key_values \
+         prompt_name instruction",
         r#"["", [], {}]"#,
     ),
     (
         "tool_choice function_call response_format modalities",
         r#"["none", "auto", {"type": "text"}, ["text"]]"#,
     ),
-    ("n_predict max_new_tokens truncate_prompt_tokens", "[-1]"),
-    ("prompt_logprobs previous_response_id conversation audio web_search_options layer layers", "[]"),
+    ("n_predict max_new_tokens max_length truncate_prompt_tokens", "[-1]"),
+    ("embd_normalize", "[2]"),
+    (
+        "prompt_logprobs previous_response_id conversation audio web_search_options layer layers block blocks \
+         final_norm pooling pooling_type output_dimension output_dimensionality",
+        "[]",
+    ),
 ];
 
 /// Likewise, but these change nothing where no text is generated, and clients send them to `/tokenize` too. They are what
@@ -52,7 +63,7 @@ const SETTINGS: [(&str, &str); 7] = [
         r#"["", [], {}, "none", {"type": "disabled"}]"#,
     ),
     (
-        "max_tokens max_completion_tokens max_output_tokens max_tokens_to_sample num_predict max_length max_gen_len \
+        "max_tokens max_completion_tokens max_output_tokens max_tokens_to_sample num_predict max_gen_len \
          max_token_count max_time max_tool_calls t_max_predict_ms temperature temp seed random_seed repeat_last_n \
          thinking_budget thinking_token_budget reasoning_budget",
         "[-1]",

@@ -13,6 +13,8 @@ use crate::session::{Caller, Step};
 
 /// The answer is encoded in pieces of this size, which spares two more copies of it.
 const POSITIONS_AT_ONCE: usize = 64;
+/// The only fields that may go unread. An array does not say what it holds, so a misnamed choice of block would never be noticed.
+const HARMLESS: [&str; 6] = ["user", "metadata", "seed", "temperature", "top_k", "top_p"];
 
 pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let model = caller.model().clone();
@@ -21,11 +23,18 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     // transformers applies the final norm to the last of its hidden states, and to no other.
     let final_norm = fields.take("final_norm")?.unwrap_or(block == last_block);
     let verify = fields.flag("verify")?;
+    // Elsewhere this asks for what is done anyway.
+    if fields.peek("normalize").is_some() {
+        return Err(ApiError::unsupported("normalize"));
+    }
     let (prompt, ignored) = super::read(&caller, fields, |fields, served| {
         let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
         fields.require::<Prompt>("prompt")?.encode(&served.model, "prompt", add_start)
     })
     .await?;
+    if let Some(name) = ignored.0.iter().find(|name| !HARMLESS.contains(&name.as_str())) {
+        return Err(ApiError::unsupported(name));
+    }
 
     caller.charge_taps(std::slice::from_ref(&prompt), 1, verify)?;
     let mut file = npy_header(prompt.len(), width);

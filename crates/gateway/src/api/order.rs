@@ -100,6 +100,11 @@ pub fn limit(fields: &mut Fields, own: Named<Option<u32>>) -> Result<Named<Optio
     Ok(lowest)
 }
 
+/// Whether a request says that it wants no limit, which is not the same as naming none.
+pub fn lifts_limit(fields: &Fields) -> bool {
+    LIMIT_NAMES.iter().filter_map(|name| fields.peek(name)?.as_i64()).any(i64::is_negative)
+}
+
 /// Checks a prompt, and the number of tokens that may follow it.
 pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
     model.info().check_prompt(prompt.0, limit.0).map_err(|error| match error {

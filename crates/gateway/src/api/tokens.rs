@@ -3,7 +3,7 @@
 //! vLLM calls the text `prompt`, and llama.cpp calls it `content`. Both are understood, each with its own defaults.
 
 use axum::response::Response;
-use relay_model::InputError;
+use relay_model::{InputError, Model};
 use serde_json::json;
 
 use super::{Answer, Fields, chat, order};
@@ -59,12 +59,14 @@ pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiE
     let charge = caller.charge.clone();
     let (bytes, ignored) = super::read(&caller, fields, move |fields, Served { model, .. }| {
         let (tokens, vocabulary) = (fields.require::<Vec<u32>>("tokens")?, model.info().vocabulary);
+        let spell =
+            if fields.flag("skip_special_tokens")? { Model::token_bytes } else { Model::token_spelling };
         match tokens.iter().find(|&&token| token >= vocabulary) {
             Some(&token) => {
                 Err(ApiError::bad_field("tokens", InputError::UnknownToken { token, vocabulary }))
             }
             None => {
-                let spellings = || tokens.iter().map(|&token| model.token_spelling(token));
+                let spellings = || tokens.iter().map(|&token| spell(model, token));
                 charge.add(spellings().map(|bytes| bytes.len()).sum())?;
                 Ok(spellings().flatten().collect::<Vec<u8>>())
             }
