@@ -109,7 +109,7 @@ impl Access {
             .allow_methods([Method::GET, Method::POST, Method::DELETE])
             .allow_headers(AllowHeaders::mirror_request())
             .allow_private_network(true)
-            .expose_headers([RETRY_AFTER])
+            .expose_headers([RETRY_AFTER, crate::unverified::HEADER])
     }
 
     fn accepts(&self, given: &str) -> bool {

@@ -41,6 +41,7 @@ mod server;
 mod session;
 mod socket;
 mod surveyor;
+mod unverified;
 
 use std::io;
 use std::net::SocketAddr;
@@ -121,7 +122,11 @@ impl Gateway {
         let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
         let operator = dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator));
         let router = Router::new()
-            .merge(api::routes().route_layer(guard(Area::Api)))
+            .merge(
+                api::routes()
+                    .route_layer(middleware::from_fn(unverified::tell))
+                    .route_layer(guard(Area::Api)),
+            )
             .merge(health::routes())
             .fallback(ApiError::no_such_path)
             .method_not_allowed_fallback(ApiError::wrong_method)

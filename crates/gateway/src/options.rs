@@ -19,6 +19,8 @@ pub struct Options {
     pub max_sessions: usize,
     /// How long a session may stay stalled before it fails.
     pub stall_timeout: Duration,
+    /// Whether to verify requests that have no `verify` field, as in [`relay_net::Client::verifying`].
+    pub verify: Option<bool>,
     /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
     pub buttons: Option<mpsc::Sender<Press>>,
     /// The folder for stored responses, which gateways may share. Without one, none is stored.
@@ -34,6 +36,7 @@ impl Default for Options {
             model_aliases: Vec::new(),
             max_sessions: 4096,
             stall_timeout: Duration::from_secs(600),
+            verify: None,
             buttons: None,
             responses: None,
         }

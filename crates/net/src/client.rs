@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use libp2p::kad::Mode;
 use relay_model::Model;
-use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, SessionId};
+use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, SessionId, Verify};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -16,6 +16,7 @@ use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::Reachability;
 use crate::session::{Choice, Command, RECEIPT_EVERY, SteeredEvent, Ticket};
+use crate::strangers::{Outcome, Provisional, Strangers};
 use crate::{NetError, NodeOptions, Session, Steered, behaviour};
 
 /// A session whose reader is this far behind is held until it catches up, which bounds its queue.
@@ -32,6 +33,9 @@ pub struct Client {
     tickets: Arc<AtomicU64>,
     /// See [`Client::found_after`].
     waited: Duration,
+    /// See [`Client::verifying`].
+    verify: Option<bool>,
+    strangers: Strangers,
     /// Closed when the task ends.
     running: watch::Receiver<()>,
 }
@@ -59,6 +63,7 @@ impl Client {
         )?;
         let (commands, inbox) = mpsc::unbounded_channel();
         let (runs, running) = watch::channel(());
+        let strangers = node.strangers.clone();
         let mut task = Task {
             node,
             model: model.clone(),
@@ -72,7 +77,29 @@ impl Client {
             poll_fn(|cx| task.poll(cx)).await;
             drop(runs);
         });
-        Ok(Client { id, model, commands, tickets: Arc::default(), waited: Duration::ZERO, running })
+        Ok(Client {
+            id,
+            model,
+            commands,
+            tickets: Arc::default(),
+            waited: Duration::ZERO,
+            verify: None,
+            strangers,
+            running,
+        })
+    }
+
+    /// Says whether the sessions of this handle are verified. A request that is itself `verified` always is.
+    ///
+    /// `Some(true)` is [`Verify::Always`], and `Some(false)` is [`Verify::Off`]. `None` is the default: [`Verify::WherePossible`]
+    /// in a public swarm, which has no key and some node beyond loopback, and else off.
+    pub fn verifying(self, verify: Option<bool>) -> Client {
+        Client { verify, ..self }
+    }
+
+    /// Whether a session of this handle would be verified, as far as is known of the swarm.
+    pub fn verifies(&self) -> bool {
+        self.verify.unwrap_or(self.strangers.are_possible())
     }
 
     /// Says that the user of its first session has `waited` so long for the swarm to be found. That counts towards the 30 s within
@@ -127,7 +154,9 @@ impl Client {
         let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
         let (sender, events) = mpsc::unbounded_channel();
         let waited = if ticket == 0 { self.waited } else { Duration::ZERO };
-        let _ = self.commands.send(Command::Ask(ticket, request, waited, sender));
+        let follows_default = self.verify.is_none() && !request.verified;
+        let request = if self.verify == Some(true) { request.verifying(Verify::Always) } else { request };
+        let _ = self.commands.send(Command::Ask { ticket, request, follows_default, waited, events: sender });
         Steered::new(ticket, events, self.commands.clone())
     }
 }
@@ -146,6 +175,7 @@ struct Reader {
     ticket: Ticket,
     events: mpsc::UnboundedSender<SteeredEvent>,
     unread: u32,
+    provisional: Option<Provisional>,
 }
 
 impl Task {
@@ -172,12 +202,14 @@ impl Task {
     fn execute(&mut self, command: Command) {
         let now = self.node.now();
         match command {
-            Command::Ask(ticket, request, waited, events) => {
-                let steered = request.caller_chooses;
-                let session = self.node.machine.ask_after(now, waited, request);
-                self.node.steered.extend(steered.then_some(session));
-                self.sessions.insert(ticket, session);
-                self.readers.insert(session, Reader { ticket, events, unread: 0 });
+            Command::Ask { ticket, mut request, follows_default, waited, events } => {
+                let mut provisional = None;
+                if follows_default && self.is_public() {
+                    request = request.verifying(Verify::WherePossible);
+                } else if follows_default {
+                    provisional = Some(Provisional::new(&request, waited, self.model.info().blocks));
+                }
+                self.open(request, waited, Reader { ticket, events, unread: 0, provisional });
             }
             Command::Receipt(ticket) => {
                 let Some(&session) = self.sessions.get(&ticket) else { return };
@@ -204,6 +236,20 @@ impl Task {
         }
     }
 
+    fn is_public(&self) -> bool {
+        self.node.strangers.hear_of(self.node.machine.adverts().map(|advert| &advert.contact.address));
+        self.node.strangers.are_possible()
+    }
+
+    fn open(&mut self, request: Request, waited: Duration, reader: Reader) -> SessionId {
+        let steered = request.caller_chooses;
+        let session = self.node.machine.ask_after(self.node.now(), waited, request);
+        self.node.steered.extend(steered.then_some(session));
+        self.sessions.insert(reader.ticket, session);
+        self.readers.insert(session, reader);
+        session
+    }
+
     fn deliver(&mut self, news: NodeEvent<(SessionId, SessionEvent)>, cx: &Context<'_>) {
         let (session, event) = match news {
             NodeEvent::Event((session, event)) => (session, SteeredEvent::Session(event)),
@@ -212,22 +258,51 @@ impl Task {
                 (session, SteeredEvent::Choose(Choice { session, position, activation, model, commands }))
             }
         };
+        match self.review(session, &event) {
+            None => self.send(session, event, cx),
+            Some(Outcome::Tell(blocks)) => {
+                self.send(session, SteeredEvent::Session(SessionEvent::Unverified(vec![blocks])), cx);
+                self.send(session, event, cx);
+            }
+            Some(Outcome::Restart { request, waited, is_stalled }) => {
+                self.node.machine.cancel(self.node.now(), session);
+                let reader = self.forget(session).expect("it has just been reviewed");
+                let session = self.open(request.verifying(Verify::WherePossible), waited, reader);
+                if is_stalled {
+                    self.send(session, SteeredEvent::Session(SessionEvent::Resumed), cx);
+                }
+                cx.waker().wake_by_ref();
+            }
+        }
+    }
+
+    /// What must be done before a session's user gets `event`, if its swarm has turned out to be public.
+    fn review(&mut self, session: SessionId, event: &SteeredEvent) -> Option<Outcome> {
+        let is_over = self.readers.get(&session)?.provisional.as_ref()?.is_due(event) && self.is_public();
+        let provisional = &mut self.readers.get_mut(&session)?.provisional;
+        if !is_over {
+            provisional.as_mut()?.note(event);
+        }
+        provisional.take_if(|_| is_over).map(Provisional::end)
+    }
+
+    fn send(&mut self, session: SessionId, event: SteeredEvent, cx: &Context<'_>) {
         let Some(reader) = self.readers.get_mut(&session) else { return };
         let is_last = matches!(event, SteeredEvent::Session(SessionEvent::Done(_) | SessionEvent::Failed(_)));
         let _ = reader.events.send(event);
         reader.unread += 1;
         if is_last {
             self.forget(session);
-        } else if reader.unread == MOST_UNREAD {
+        } else if reader.unread >= MOST_UNREAD {
             self.node.machine.hold(self.node.now(), session, true);
             cx.waker().wake_by_ref();
         }
     }
 
-    fn forget(&mut self, session: SessionId) {
+    fn forget(&mut self, session: SessionId) -> Option<Reader> {
         self.node.steered.remove(&session);
-        if let Some(reader) = self.readers.remove(&session) {
-            self.sessions.remove(&reader.ticket);
-        }
+        let reader = self.readers.remove(&session)?;
+        self.sessions.remove(&reader.ticket);
+        Some(reader)
     }
 }

@@ -114,8 +114,15 @@ impl Choice {
 pub(crate) type Ticket = u64;
 
 pub(crate) enum Command {
-    /// With how long its user has waited already.
-    Ask(Ticket, Request, Duration, mpsc::UnboundedSender<SteeredEvent>),
+    Ask {
+        ticket: Ticket,
+        request: Request,
+        /// Nobody has said whether to verify it.
+        follows_default: bool,
+        /// How long its user has waited already.
+        waited: Duration,
+        events: mpsc::UnboundedSender<SteeredEvent>,
+    },
     /// The reader has taken another [`RECEIPT_EVERY`] events.
     Receipt(Ticket),
     Pick {

@@ -43,7 +43,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
     let node = swarm.client_options(&memory, args.device, output).await?;
-    let (watch, client) = (Watch::start(&node)?, Client::start(node.clone())?);
+    let (watch, client) =
+        (Watch::start(&node)?, Client::start(node.clone())?.verifying(args.generation.verify.0));
     let remember = async || memory.pin_client(&swarm, &node, &client).await;
     let result = converse(&client, &watch, &args, remember, output).await;
     client.close().await;

@@ -5,10 +5,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::BoolishValueParser;
 use relay_model::Sampling;
 use relay_net::{About, NetError, SwarmKey};
 use relay_protocol::Request;
+
+use crate::verify_flags::VerifyFlags;
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
 
@@ -65,9 +66,8 @@ pub struct Generation {
     /// Sample from only the likeliest tokens that hold this share of the probability
     #[arg(long, env = "RELAY_TOP_P", value_name = "X", value_parser = share)]
     top_p: Option<f32>,
-    /// Compute all twice, on different peers, and deliver a token only once both agree
-    #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
-    verify: bool,
+    #[command(flatten)]
+    pub verify: VerifyFlags,
     /// Give up after waiting this long with no progress, for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
     stall_timeout: Duration,
@@ -76,7 +76,7 @@ pub struct Generation {
 impl Generation {
     /// `usual` gives what the user has not. One who names a temperature gets only its seed.
     pub fn request(&self, prompt: Vec<u32>, usual: Sampling) -> Request {
-        let Generation { max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } = *self;
+        let Generation { max_tokens, seed, temperature, top_k, top_p, stall_timeout, .. } = *self;
         let seed = seed.unwrap_or(usual.seed);
         let usual = temperature.map_or(usual, |temperature| Sampling::new(seed, temperature));
         let sampling = Sampling {
@@ -85,10 +85,7 @@ impl Generation {
             top_p: top_p.unwrap_or(usual.top_p),
             ..usual
         };
-        Request {
-            verified: verify,
-            ..Request::new(prompt, max_tokens, sampling).waiting_up_to(stall_timeout)
-        }
+        Request::new(prompt, max_tokens, sampling).waiting_up_to(stall_timeout)
     }
 }
 

@@ -17,6 +17,7 @@ use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
 use crate::swarm::{Invited, WAYS_IN};
 use crate::system::StopSignals;
+use crate::verify_flags::VerifyFlags;
 use crate::watch::Watch;
 
 const DEFAULT_PORT: u16 = 8080;
@@ -62,6 +63,8 @@ pub struct Http {
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = flags::duration)]
     stall_timeout: Duration,
+    #[command(flatten)]
+    pub verify: VerifyFlags,
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -143,6 +146,7 @@ impl Http {
             model_aliases: self.model_alias.clone(),
             max_sessions,
             stall_timeout,
+            verify: self.verify.0,
             buttons: None,
             responses: relay_disk::state_dir().ok().map(|dir| dir.join("responses")),
         }

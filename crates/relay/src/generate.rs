@@ -50,8 +50,8 @@ pub async fn run(
     let swarm = swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
     let node = swarm.client_options(&memory, device, output).await?;
-    let (watch, client) =
-        (Watch::start(&node)?, Client::start(node.clone())?.found_after(swarm.search_time()));
+    let watch = Watch::start(&node)?;
+    let client = Client::start(node.clone())?.found_after(swarm.search_time()).verifying(generation.verify.0);
     let mut format = AnswerFormat::default();
     let (prompt, show) = match text {
         Some(content) if chat => {

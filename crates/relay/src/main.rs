@@ -25,6 +25,7 @@ mod swarm;
 mod system;
 mod transcript;
 mod up;
+mod verify_flags;
 mod watch;
 
 use std::num::NonZeroUsize;

@@ -103,6 +103,10 @@ pub enum Event {
     Witness {
         chain: Vec<(String, u16, u16)>,
     },
+    /// No second peer confirms these blocks from here on. None means that all are verified again.
+    Unverified {
+        blocks: Vec<[u16; 2]>,
+    },
     /// The session has dropped a peer for wrong arithmetic.
     Liar {
         peer: String,

@@ -40,6 +40,8 @@ pub struct Transcript {
     /// The same for thoughts.
     mid_thought: bool,
     chain: Vec<(NodeId, Span)>,
+    /// All that the session has ever called so.
+    unverified: Vec<Span>,
     generated: Generated,
     max_tokens: u32,
 }
@@ -67,6 +69,7 @@ impl Transcript {
             mid_line: false,
             mid_thought: false,
             chain: Vec::new(),
+            unverified: Vec::new(),
             generated: Generated::default(),
         }
     }
@@ -136,6 +139,7 @@ impl Transcript {
                 self.output.event(&Event::Witness { chain: named(&chain) })?;
                 self.note(format_args!("witness: {}", spelt(&chain, self.watch.names())))?;
             }
+            SessionEvent::Unverified(spans) => self.on_unverified(&spans)?,
             SessionEvent::Liar(peer) => {
                 self.output.event(&Event::Liar { peer: peer_name(peer) })?;
                 self.note(format_args!("dropped {}: its arithmetic is wrong", self.watch.names().of(peer)))?;
@@ -149,7 +153,7 @@ impl Transcript {
                 }
             }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
-            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } | SessionEvent::Unverified(_) => {}
+            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Replaying { done, total, left } => {
                 let left_s = left.as_secs();
@@ -200,6 +204,19 @@ impl Transcript {
             None => self.note(format_args!("route: {}", spelt(&self.chain, self.watch.names())))?,
         }
         Ok(())
+    }
+
+    fn on_unverified(&mut self, spans: &[Span]) -> io::Result<()> {
+        self.output.event(&Event::Unverified { blocks: spans.iter().copied().map(ends).collect() })?;
+        if spans.is_empty() {
+            return self.note("all blocks are verified again");
+        }
+        for span in spans {
+            if !self.unverified.contains(span) {
+                self.unverified.push(*span);
+            }
+        }
+        self.note(format_args!("unverified: no second peer confirms blocks {}", listed(spans)))
     }
 
     fn on_token(&mut self, index: u32, id: u32) -> io::Result<()> {
@@ -266,7 +283,20 @@ impl Transcript {
         Ok(())
     }
 
+    /// Notes may be hidden or wiped off the screen, so the warning comes after the answer.
     fn end_tokens(&mut self) -> io::Result<()> {
+        self.show_rest()?;
+        let unverified = std::mem::take(&mut self.unverified);
+        if !unverified.is_empty() && !self.generated.tokens.is_empty() {
+            let blocks = listed(&unverified);
+            self.output.warn(format_args!(
+                "blocks {blocks} were not verified, so one peer could have changed this answer"
+            ));
+        }
+        Ok(())
+    }
+
+    fn show_rest(&mut self) -> io::Result<()> {
         let rest = if self.show != Show::Ids { self.reader.finish() } else { Parts::default() };
         self.show_thoughts(&rest.thoughts)?;
         self.answer.append(rest.clone());
@@ -296,6 +326,10 @@ impl Transcript {
 /// Strangers' peers computed `text`: it must not get to steer the terminal.
 fn harmless(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+}
+
+fn listed(spans: &[Span]) -> String {
+    spans.iter().map(Span::to_string).collect::<Vec<_>>().join(", ")
 }
 
 fn named(chain: &[(NodeId, Span)]) -> Vec<(String, u16, u16)> {

@@ -12,6 +12,7 @@ use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Token, Usage};
 use crate::served::Served;
+use crate::unverified;
 
 /// OpenAI's default.
 const COMPLETION_TOKENS: u32 = 16;
@@ -146,10 +147,10 @@ impl Frame {
         choice
     }
 
-    /// A chunk, or most of a whole answer. If its first choice has ended, it repeats that choice's seed and digest.
+    /// A chunk, or most of a whole answer. If its first choice has ended, it repeats that choice's seed, digest and unverified blocks.
     pub fn around(&self, object: &str, choices: Vec<Value>) -> Value {
         let mut frame = json!({"id": self.id, "object": object, "created": self.created, "model": self.model.info().name});
-        for field in ["seed", "digest"] {
+        for field in ["seed", "digest", unverified::FIELD] {
             if let Some(value) = choices.first().and_then(|choice| choice.get(field)) {
                 frame[field] = value.clone();
             }

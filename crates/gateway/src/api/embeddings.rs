@@ -24,7 +24,7 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     let model = caller.model().clone();
     let (blocks, width) = (model.info().blocks, model.info().width);
     let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
-    let (pooling, verify) = (fields.take::<Pooling>("pooling")?.unwrap_or_default(), fields.flag("verify")?);
+    let (pooling, verify) = (fields.take::<Pooling>("pooling")?.unwrap_or_default(), fields.take("verify")?);
     if fields.take::<usize>("dimensions")?.is_some_and(|dimensions| dimensions != width) {
         return Err(ApiError::bad_field("dimensions", format_args!("this model's embeddings have {width}")));
     }
@@ -33,7 +33,7 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     let tokens: usize = prompts.iter().map(Vec::len).sum();
     // Each number is summed, and then is either a JSON value or a few bytes of text.
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
-    let charge = caller.charge.clone();
+    let (charge, unverified) = (caller.charge.clone(), caller.unverified.clone());
     charge.add(prompts.len() * width * number_bytes)?;
     let at_once = caller.charge_taps(&prompts, prompts.len(), verify)?;
 
@@ -57,5 +57,6 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     let usage = json!({"prompt_tokens": tokens, "total_tokens": tokens});
     let mut answer = json!({"object": "list", "model": model.info().name, "usage": usage});
     answer["data"] = data;
+    unverified.add_to(&mut answer);
     Ok(ignored.tell(Answer::new(&answer, charge)))
 }

@@ -22,7 +22,7 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     let block = fields.within("block", 0..=last_block)?.unwrap_or(last_block);
     // transformers applies the final norm to the last of its hidden states, and to no other.
     let final_norm = fields.take("final_norm")?.unwrap_or(block == last_block);
-    let verify = fields.flag("verify")?;
+    let verify = fields.take("verify")?;
     // Elsewhere this asks for what is done anyway.
     if fields.peek("normalize").is_some() {
         return Err(ApiError::unsupported("normalize"));

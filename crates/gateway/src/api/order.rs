@@ -200,7 +200,7 @@ pub fn common(
             "an answer with tools or a format cannot go on past its end",
         ));
     }
-    let (sampling, verify) = (sampling(fields, &served.model)?, fields.flag("verify")?);
+    let (sampling, verify) = (sampling(fields, &served.model)?, fields.take("verify")?);
     Ok(Order { n: 1, sampling, ignore_eos, format, grammar, schemas, verify, ..Order::default() })
 }
 

@@ -356,6 +356,7 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
     object["token_ids"] = piece.tokens.iter().map(|token| token.id).collect();
     if let Some(end) = &piece.end {
         (object["seed"], object["digest"]) = (end.seed.into(), end.digest.to_string().into());
+        end.unverified.add_to(object);
     }
 }
 

@@ -102,7 +102,7 @@ async function ask(content, index) {
   show(index);
   // A question that got no answer is left out.
   const isAnswered = (_, at, all) => at === index || all[at | 1].content;
-  const messages = chat.messages.filter(isAnswered).map(({ note, repairs, ...message }) => message);
+  const messages = chat.messages.filter(isAnswered).map(({ note, repairs, unverified, ...message }) => message);
   chat.messages.push({ role: "assistant", content: "", reasoning_content: "" });
   const turn = show(index + 1);
   if (!isBranch) save();

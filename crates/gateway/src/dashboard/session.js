@@ -47,8 +47,10 @@ export class Run {
     this.change({ state: "ended" });
   }
 
-  onNotice({ event, chain, reason, blocks, lacks, done, total, left_s }) {
+  onNotice({ event, chain, peer, reason, blocks, lacks, done, total, left_s }) {
     if (event === "route") this.onRoute(chain);
+    if (event === "unverified") this.onUnverified(blocks);
+    if (event === "liar") this.tell(`Dropped ${this.page.name(peer)}: its arithmetic is wrong`, "bad");
     if (event === "progress") this.showWait(`prefill: ${done} of ${count(total, "token")}`, done, total);
     if (event === "replaying") {
       this.showWait(`replaying: ${done} of ${count(total, "position")}, about ${left_s} s left`, done, total);
@@ -58,6 +60,14 @@ export class Run {
       this.tell(STALLS[reason](blocks, lacks), "bad");
       this.change({ state: "stalled" });
     }
+  }
+
+  /** The answer keeps all blocks that were ever unverified, even if it is stopped. */
+  onUnverified(blocks) {
+    if (blocks.length === 0) return this.tell("All blocks are verified again", "good");
+    const [{ message }, spans] = [this.turn, blocks.map((ends) => span(ends))];
+    this.tell(`Unverified: no second peer confirms ${spans.join(", ")}`, "bad");
+    message.unverified = [...new Set([...(message.unverified ?? []), ...spans])];
   }
 
   onRoute(chain) {

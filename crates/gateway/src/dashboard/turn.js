@@ -48,8 +48,9 @@ export class AnswerTurn {
   /** Resolves once all of it is shown. */
   async finish(regenerate) {
     await this.drawing;
-    const { content, note, repairs } = this.message;
-    const notes = [repairs && `${count(repairs, "repair")} of its chain`, note].filter(Boolean).join(" · ");
+    const { content, note, repairs, unverified } = this.message;
+    const doubt = unverified && `Blocks ${unverified.join(", ")} were not verified`;
+    const notes = [repairs && `${count(repairs, "repair")} of its chain`, doubt, note].filter(Boolean).join(" · ");
     const buttons = this.isMarkdown ? [copyButton(() => content), button("Regenerate", regenerate)] : [];
     following(() => this.footer.replaceChildren(...buttons, html("span", {}, notes)));
   }

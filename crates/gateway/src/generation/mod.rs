@@ -52,7 +52,8 @@ struct Scoring {
 impl Generation {
     fn new(caller: Caller, order: Arc<Order>, choice: usize) -> Result<Generation, ApiError> {
         let (prompt, sampling) = (order.prompt_of(choice), order.sampling_of(choice));
-        let mut writer = Writer::new(caller.model().clone(), &order, sampling.seed);
+        let mut writer =
+            Writer::new(caller.model().clone(), &order, sampling.seed, caller.unverified.clone());
         // As with OpenAI, a prompt counts once however many choices it has.
         writer.count_prompt(if choice.is_multiple_of(order.n) { prompt.len() as u32 } else { 0 });
         if order.echo {
@@ -93,7 +94,7 @@ impl Generation {
         };
         // The session before this one must give up its place first.
         self.session = None;
-        self.session = Some(self.caller.open(self.choice, Request { verified: order.verify, ..request })?);
+        self.session = Some(self.caller.open(self.choice, request, order.verify)?);
         Ok(())
     }
 

@@ -24,8 +24,8 @@ pub struct Order {
     pub logprobs: Option<usize>,
     /// Whether the prompt comes back first. With `logprobs` it is scored.
     pub echo: bool,
-    /// Whether a second chain is to confirm each token.
-    pub verify: bool,
+    /// Whether a second chain is to confirm each token, if the caller has said.
+    pub verify: Option<bool>,
 }
 
 impl Order {

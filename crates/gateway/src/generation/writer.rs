@@ -7,6 +7,7 @@ use relay_model::{AnswerReader, Digest, Logprobs, Model, Parts, Pick, Utf8Stream
 
 use super::order::Order;
 use super::stop::StopFilter;
+use crate::unverified::Unverified;
 
 /// Some of a choice. Its parts may lag behind its tokens.
 #[derive(Default)]
@@ -30,6 +31,7 @@ pub struct End {
     /// With this seed, `relay reference` gives the same tokens and digest.
     pub seed: u64,
     pub digest: Digest,
+    pub unverified: Unverified,
 }
 
 /// Why a choice ended.
@@ -85,6 +87,7 @@ pub struct Writer {
     model: Arc<Model>,
     ignore_eos: bool,
     seed: u64,
+    unverified: Unverified,
     /// Counts characters for the offsets.
     utf8: Utf8Stream,
     reader: AnswerReader,
@@ -99,11 +102,12 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(model: Arc<Model>, order: &Order, seed: u64) -> Writer {
+    pub fn new(model: Arc<Model>, order: &Order, seed: u64, unverified: Unverified) -> Writer {
         Writer {
             model,
             ignore_eos: order.ignore_eos,
             seed,
+            unverified,
             utf8: Utf8Stream::default(),
             reader: AnswerReader::new(order.format.clone()),
             stop: StopFilter::new(order.stops.clone()),
@@ -159,7 +163,8 @@ impl Writer {
             None if self.has_calls => Finish::Called,
             None => Finish::Complete,
         };
-        Piece { end: Some(End { finish, usage: self.usage, seed: self.seed, digest }), ..piece }
+        let unverified = self.unverified.clone();
+        Piece { end: Some(End { finish, usage: self.usage, seed: self.seed, digest, unverified }), ..piece }
     }
 
     fn place(&mut self, id: u32, logprobs: Option<Logprobs>) -> Token {

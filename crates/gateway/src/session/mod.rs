@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use relay_model::{Digest, Model};
-use relay_net::{Choice, SteeredEvent, peer_name};
+use relay_net::{Choice, Client, SteeredEvent, peer_name};
 use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::metrics::stall_reason;
 use crate::response_store::Owner;
+use crate::unverified::{self, Unverified};
 
 /// A request runs fewer taps at once rather than have them take more than this.
 const TAPS_BYTES: usize = 64 << 20;
@@ -44,6 +45,7 @@ pub struct Caller {
     pub owner: Owner,
     /// When its head came.
     pub asked: Instant,
+    pub unverified: Unverified,
 }
 
 impl FromRequestParts<Arc<App>> for Caller {
@@ -53,7 +55,16 @@ impl FromRequestParts<Arc<App>> for Caller {
         let cache_scope = app.access.cache_scope(access::keys_given(&parts.headers));
         let charge = parts.extensions.get_or_insert_with(|| app.budget.open()).clone();
         let owner = Owner::of(app.access.key_of(access::keys_given(&parts.headers)));
-        Ok(Caller { app: app.clone(), id: rand::random(), charge, cache_scope, owner, asked: Instant::now() })
+        let unverified = parts.extensions.get().cloned().unwrap_or_default();
+        Ok(Caller {
+            app: app.clone(),
+            id: rand::random(),
+            charge,
+            cache_scope,
+            owner,
+            asked: Instant::now(),
+            unverified,
+        })
     }
 }
 
@@ -62,9 +73,14 @@ impl Caller {
         self.app.client.model()
     }
 
+    /// The client for a request whose `verify` field is this. That goes before the gateway's own setting.
+    fn client(&self, verify: Option<bool>) -> Client {
+        self.app.client.clone().verifying(verify.or(self.app.options.verify))
+    }
+
     /// Starts the request's session number `index`.
-    pub fn open(&self, index: usize, request: Request) -> Result<Session, ApiError> {
-        let App { client, activity, options, stopping, .. } = &*self.app;
+    pub fn open(&self, index: usize, request: Request, verify: Option<bool>) -> Result<Session, ApiError> {
+        let (App { activity, options, stopping, .. }, client) = (&*self.app, self.client(verify));
         let record = activity.open(self.id.wrapping_add(index as u64))?;
         let request =
             Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
@@ -72,7 +88,7 @@ impl Caller {
             true => client.steer(request).boxed(),
             false => client.generate(request).map(SteeredEvent::Session).boxed(),
         };
-        Ok(Session { events, record, stopping: stopping.clone() })
+        Ok(Session { events, record, stopping: stopping.clone(), unverified: self.unverified.clone() })
     }
 
     /// Runs `work` on another thread. Tokenizing, or a real model's head, takes milliseconds that other streams must
@@ -86,7 +102,13 @@ impl Caller {
     }
 
     /// Charges for `count` taps of these prompts, each of which gathers all its activations in the gateway. Says how many may run at once.
-    pub fn charge_taps(&self, prompts: &[Vec<u32>], count: usize, verified: bool) -> Result<usize, ApiError> {
+    pub fn charge_taps(
+        &self,
+        prompts: &[Vec<u32>],
+        count: usize,
+        verify: Option<bool>,
+    ) -> Result<usize, ApiError> {
+        let verified = self.client(verify).verifies();
         let positions = prompts.iter().map(Vec::len).max().unwrap_or(0);
         let each = positions * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
         let at_once = (TAPS_BYTES / each.max(1)).min(count).clamp(1, batch::MOST_AT_ONCE);
@@ -94,8 +116,14 @@ impl Caller {
     }
 
     /// The activations of `prompt` after blocks `0..boundary`, in order.
-    pub fn tap(&self, index: usize, prompt: Vec<u32>, boundary: u16, verified: bool) -> batch::Task<Floats> {
-        let session = self.open(index, Request { verified, ..Request::tap(prompt, boundary) });
+    pub fn tap(
+        &self,
+        index: usize,
+        prompt: Vec<u32>,
+        boundary: u16,
+        verify: Option<bool>,
+    ) -> batch::Task<Floats> {
+        let session = self.open(index, Request::tap(prompt, boundary), verify);
         batch::task(session, async |mut session: Session| {
             loop {
                 match session.next().await? {
@@ -114,6 +142,7 @@ pub struct Session {
     events: BoxStream<'static, SteeredEvent>,
     record: Record,
     stopping: CancellationToken,
+    unverified: Unverified,
 }
 
 /// What a session yields.
@@ -137,6 +166,9 @@ impl Session {
             Some(SteeredEvent::Choose(choice)) => Ok(Event::Choose(choice)),
             Some(SteeredEvent::Session(event)) => {
                 self.record.note(&event);
+                if let SessionEvent::Unverified(spans) = &event {
+                    self.unverified.extend(spans);
+                }
                 translate(event)
             }
         };
@@ -164,7 +196,7 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
         SessionEvent::Route(chain) => chain_notice("route", &chain),
         SessionEvent::Witness(chain) => chain_notice("witness", &chain),
         SessionEvent::Unverified(spans) => {
-            json!({"event": "unverified", "blocks": Vec::from_iter(spans.iter().map(|it| [it.start, it.end]))})
+            json!({"event": "unverified", "blocks": unverified::as_json(&spans)})
         }
         SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),

@@ -16,6 +16,7 @@ use crate::wire::HEARTBEAT_EVERY;
 impl<M: Machine> Node<M> {
     pub(super) fn on_connected(&mut self, node: NodeId, connection: ConnectionId, endpoint: &ConnectedPoint) {
         let (dialed, remote) = (is_dialer(endpoint), endpoint.get_remote_address());
+        self.strangers.meet(socket_of(remote));
         self.wire.on_connected(node, source_of(remote), connection, dialed, socket_of(remote));
         let new_sockets = &self.swarm.behaviour().opener.new_sockets;
         let socket = socket_of(remote).map(|remote| new_sockets.take(remote)).unwrap_or_default();

@@ -55,7 +55,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     ));
 
     let node = || NodeOptions { key: founder.key, ..NodeOptions::new(model.clone(), vec![address.clone()]) };
-    let client = Client::start(node())?;
+    let client = Client::start(node())?.verifying(args.http.verify.0);
     let (buttons, presses) = mpsc::channel(1);
     let mut gateway = None;
     let mut peers = Peers::new(address, &args, span, output);

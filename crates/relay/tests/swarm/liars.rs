@@ -10,22 +10,7 @@ use tempfile::TempDir;
 
 use crate::harness::{Node, Process, Swarm, relay};
 
-/// After SIGUSR1, or from the start if `ROUND_UP` is set, each thread that reads the clock rounds upwards.
-const ROUNDER: &str = r#"
-    #include <fenv.h>
-    #include <signal.h>
-    #include <stdlib.h>
-    #include <sys/syscall.h>
-    #include <time.h>
-    #include <unistd.h>
-    static volatile sig_atomic_t is_on;
-    static void turn_on(int signal) { is_on = 1; }
-    __attribute__((constructor)) static void begin(void) { is_on = !!getenv("ROUND_UP"); signal(SIGUSR1, turn_on); }
-    int clock_gettime(clockid_t clock, struct timespec *time) {
-        if (is_on) fesetround(FE_UPWARD);
-        return syscall(SYS_clock_gettime, clock, time);
-    }
-"#;
+const ROUNDER: &str = include_str!("rounder.c");
 
 #[test]
 fn a_machine_that_rounds_otherwise_never_serves() {
