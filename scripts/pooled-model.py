@@ -65,7 +65,7 @@ def founder(args):
 def found(args, flags):
     url, listen = model_url(args), f"{socket.gethostbyname(args.host)}:{args.port}"
     start([args.relay, "serve", "--model", url, "--span", 0, "--listen", listen, *flags])
-    return start([args.relay, "gateway", "--join", founder(args), "--model", url, "--http", f"127.0.0.1:{args.http_port}", *flags])
+    return start([args.relay, "gateway", "--no-verify", "--join", founder(args), "--model", url, "--http", f"127.0.0.1:{args.http_port}", *flags])
 
 
 def volunteer(args, flags):

@@ -14,6 +14,20 @@ from world import Command, all_at_once, check, flow
 
 ROOT = Path(__file__).parents[1]
 POST = "import sys, urllib.request as web; print(web.urlopen(sys.argv[1], sys.stdin.buffer.read()).read().decode())"
+DASHBOARD = """
+import sys
+sys.path.insert(0, sys.argv[2])
+from test_dashboard import CHROMIUM, expect, sync_playwright
+with sync_playwright() as playwright:
+    page = playwright.chromium.launch(executable_path=CHROMIUM).new_page()
+    page.goto(sys.argv[1])
+    for turns in (1, 2):
+        page.locator("#ask [name=prompt]").fill("Hi")
+        page.get_by_role("button", name="Send").click()
+        expect(page.get_by_text("Blocks 4..8 were not verified", exact=True)).to_have_count(turns)
+    page.reload()
+    expect(page.get_by_text("Blocks 4..8 were not verified")).to_have_count(2)
+"""
 SAMPLING = {"seed": 7, "temperature": 1.0}
 
 
@@ -137,7 +151,7 @@ def a_flag_goes_before_a_variable(world):
     def outcome(child):
         events, said = child.communicate(timeout=PATIENCE)
         if child.returncode:
-            return "refused" if "one more holder of blocks 4..8" in said and '"token"' not in events else said
+            return "refused" if "--no-verify turns off: verifying needs one more holder of blocks 4..8" in said and '"token"' not in events else said
         signs = ['"witness"' in events, '"unverified","blocks":[[4,8]]' in events, "blocks 4..8 were not verified" in said]
         return {0: "off", 3: "falls back"}[sum(signs)]
 
@@ -181,6 +195,7 @@ def every_api_names_the_unverified_blocks_to_its_stock_client(world):
     url = gateway_on(world, user).latest("ready")["http"]
     told = json.loads(user.run(sys.executable, ROOT / "tests/every_api.py", url))
     assert told == dict.fromkeys(told, [[4, 8]]) | {"header": "4..8", "block 5": "4..6", "block 3": None}
+    user.run(sys.executable, "-c", DASHBOARD, url, ROOT / "tests")
 
 
 def a_private_swarm_is_not_verified(world):

@@ -103,7 +103,7 @@ pub enum Event {
     Witness {
         chain: Vec<(String, u16, u16)>,
     },
-    /// No second peer confirms these blocks from here on. None means that all are verified again.
+    /// No second peer confirms these blocks. A later event names them too.
     Unverified {
         blocks: Vec<[u16; 2]>,
     },

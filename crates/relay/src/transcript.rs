@@ -4,11 +4,12 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::sync::Arc;
 
+use anyhow::Context;
 use console::style;
 use futures::StreamExt;
 use relay_model::{AnswerFormat, AnswerReader, ChatMessage, Generated, Model, Parts};
 use relay_net::{Client, NetError, Session, peer_name};
-use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
+use relay_protocol::{GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 
 use crate::live::Live;
 use crate::output::{Event, Output, count, ends};
@@ -25,6 +26,7 @@ pub enum Show {
 
 pub struct Transcript {
     session: Session,
+    client: Client,
     model: Arc<Model>,
     watch: Watch,
     show: Show,
@@ -40,7 +42,6 @@ pub struct Transcript {
     /// The same for thoughts.
     mid_thought: bool,
     chain: Vec<(NodeId, Span)>,
-    /// All that the session has ever called so.
     unverified: Vec<Span>,
     generated: Generated,
     max_tokens: u32,
@@ -58,6 +59,7 @@ impl Transcript {
         Transcript {
             max_tokens: request.max_tokens,
             session: client.generate(request),
+            client: client.clone(),
             model: client.model().clone(),
             watch: watch.clone(),
             show,
@@ -183,6 +185,11 @@ impl Transcript {
             }
             SessionEvent::Failed(error) => {
                 self.end_tokens()?;
+                let may_be_its_price =
+                    matches!(error, GenerateError::NoWitness { .. } | GenerateError::TooLarge { .. });
+                if may_be_its_price && self.client.verifies() {
+                    return Err(error).context("while verifying, which --no-verify turns off");
+                }
                 return Err(error.into());
             }
         }
@@ -208,14 +215,7 @@ impl Transcript {
 
     fn on_unverified(&mut self, spans: &[Span]) -> io::Result<()> {
         self.output.event(&Event::Unverified { blocks: spans.iter().copied().map(ends).collect() })?;
-        if spans.is_empty() {
-            return self.note("all blocks are verified again");
-        }
-        for span in spans {
-            if !self.unverified.contains(span) {
-                self.unverified.push(*span);
-            }
-        }
+        self.unverified = spans.to_vec();
         self.note(format_args!("unverified: no second peer confirms blocks {}", listed(spans)))
     }
 

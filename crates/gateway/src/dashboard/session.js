@@ -62,12 +62,9 @@ export class Run {
     }
   }
 
-  /** The answer keeps all blocks that were ever unverified, even if it is stopped. */
   onUnverified(blocks) {
-    if (blocks.length === 0) return this.tell("All blocks are verified again", "good");
-    const [{ message }, spans] = [this.turn, blocks.map((ends) => span(ends))];
-    this.tell(`Unverified: no second peer confirms ${spans.join(", ")}`, "bad");
-    message.unverified = [...new Set([...(message.unverified ?? []), ...spans])];
+    this.turn.message.unverified = blocks.map(span).join(", ");
+    this.tell(`Unverified: no second peer confirms ${this.turn.message.unverified}`, "bad");
   }
 
   onRoute(chain) {

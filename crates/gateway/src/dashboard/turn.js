@@ -49,7 +49,7 @@ export class AnswerTurn {
   async finish(regenerate) {
     await this.drawing;
     const { content, note, repairs, unverified } = this.message;
-    const doubt = unverified && `Blocks ${unverified.join(", ")} were not verified`;
+    const doubt = unverified && `Blocks ${unverified} were not verified`;
     const notes = [repairs && `${count(repairs, "repair")} of its chain`, doubt, note].filter(Boolean).join(" · ");
     const buttons = this.isMarkdown ? [copyButton(() => content), button("Regenerate", regenerate)] : [];
     following(() => this.footer.replaceChildren(...buttons, html("span", {}, notes)));

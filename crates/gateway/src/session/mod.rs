@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use relay_model::{Digest, Model};
 use relay_net::{Choice, Client, SteeredEvent, peer_name};
-use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
+use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -88,7 +88,13 @@ impl Caller {
             true => client.steer(request).boxed(),
             false => client.generate(request).map(SteeredEvent::Session).boxed(),
         };
-        Ok(Session { events, record, stopping: stopping.clone(), unverified: self.unverified.clone() })
+        Ok(Session {
+            client,
+            events,
+            record,
+            stopping: stopping.clone(),
+            unverified: self.unverified.clone(),
+        })
     }
 
     /// Runs `work` on another thread. Tokenizing, or a real model's head, takes milliseconds that other streams must
@@ -140,6 +146,7 @@ impl Caller {
 /// Dropping it frees the chain.
 pub struct Session {
     events: BoxStream<'static, SteeredEvent>,
+    client: Client,
     record: Record,
     stopping: CancellationToken,
     unverified: Unverified,
@@ -169,7 +176,7 @@ impl Session {
                 if let SessionEvent::Unverified(spans) = &event {
                     self.unverified.extend(spans);
                 }
-                translate(event)
+                translate(event, self.client.verifies())
             }
         };
         match &event {
@@ -186,12 +193,19 @@ impl Session {
     }
 }
 
-fn translate(event: SessionEvent) -> Result<Event, ApiError> {
+fn translate(event: SessionEvent, is_verified: bool) -> Result<Event, ApiError> {
     let json = match event {
         SessionEvent::Token { id, digest, .. } => return Ok(Event::Token(id, digest)),
         SessionEvent::Activations { values, .. } => return Ok(Event::Activations(values)),
         SessionEvent::Cached { positions } => return Ok(Event::Cached(positions)),
         SessionEvent::Done(digest) => return Ok(Event::Done(digest)),
+        SessionEvent::Failed(error @ (GenerateError::NoWitness { .. } | GenerateError::TooLarge { .. }))
+            if is_verified =>
+        {
+            let mut error = ApiError::from(error);
+            error.message += r#" (`"verify": false`, or the gateway's --no-verify, turns verifying off)"#;
+            return Err(error);
+        }
         SessionEvent::Failed(error) => return Err(error.into()),
         SessionEvent::Route(chain) => chain_notice("route", &chain),
         SessionEvent::Witness(chain) => chain_notice("witness", &chain),
