@@ -4,11 +4,12 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::sync::Arc;
 
+use anyhow::Context;
 use console::style;
 use futures::StreamExt;
 use relay_model::{AnswerFormat, AnswerReader, ChatMessage, Generated, Model, Parts};
 use relay_net::{Client, NetError, Session, peer_name};
-use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
+use relay_protocol::{GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 
 use crate::live::Live;
 use crate::output::{Event, Output, count, ends};
@@ -25,6 +26,7 @@ pub enum Show {
 
 pub struct Transcript {
     session: Session,
+    client: Client,
     model: Arc<Model>,
     watch: Watch,
     show: Show,
@@ -40,6 +42,7 @@ pub struct Transcript {
     /// The same for thoughts.
     mid_thought: bool,
     chain: Vec<(NodeId, Span)>,
+    unverified: Vec<Span>,
     generated: Generated,
     max_tokens: u32,
 }
@@ -56,6 +59,7 @@ impl Transcript {
         Transcript {
             max_tokens: request.max_tokens,
             session: client.generate(request),
+            client: client.clone(),
             model: client.model().clone(),
             watch: watch.clone(),
             show,
@@ -67,6 +71,7 @@ impl Transcript {
             mid_line: false,
             mid_thought: false,
             chain: Vec::new(),
+            unverified: Vec::new(),
             generated: Generated::default(),
         }
     }
@@ -136,6 +141,7 @@ impl Transcript {
                 self.output.event(&Event::Witness { chain: named(&chain) })?;
                 self.note(format_args!("witness: {}", spelt(&chain, self.watch.names())))?;
             }
+            SessionEvent::Unverified(spans) => self.on_unverified(&spans)?,
             SessionEvent::Liar(peer) => {
                 self.output.event(&Event::Liar { peer: peer_name(peer) })?;
                 self.note(format_args!("dropped {}: its arithmetic is wrong", self.watch.names().of(peer)))?;
@@ -149,7 +155,7 @@ impl Transcript {
                 }
             }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
-            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } | SessionEvent::Unverified(_) => {}
+            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Replaying { done, total, left } => {
                 let left_s = left.as_secs();
@@ -179,6 +185,11 @@ impl Transcript {
             }
             SessionEvent::Failed(error) => {
                 self.end_tokens()?;
+                let may_be_its_price =
+                    matches!(error, GenerateError::NoWitness { .. } | GenerateError::TooLarge { .. });
+                if may_be_its_price && self.client.verifies() {
+                    return Err(error).context("while verifying, which --no-verify turns off");
+                }
                 return Err(error.into());
             }
         }
@@ -200,6 +211,12 @@ impl Transcript {
             None => self.note(format_args!("route: {}", spelt(&self.chain, self.watch.names())))?,
         }
         Ok(())
+    }
+
+    fn on_unverified(&mut self, spans: &[Span]) -> io::Result<()> {
+        self.output.event(&Event::Unverified { blocks: spans.iter().copied().map(ends).collect() })?;
+        self.unverified = spans.to_vec();
+        self.note(format_args!("unverified: no second peer confirms blocks {}", listed(spans)))
     }
 
     fn on_token(&mut self, index: u32, id: u32) -> io::Result<()> {
@@ -266,7 +283,20 @@ impl Transcript {
         Ok(())
     }
 
+    /// Notes may be hidden or wiped off the screen, so the warning comes after the answer.
     fn end_tokens(&mut self) -> io::Result<()> {
+        self.show_rest()?;
+        let unverified = std::mem::take(&mut self.unverified);
+        if !unverified.is_empty() && !self.generated.tokens.is_empty() {
+            let blocks = listed(&unverified);
+            self.output.warn(format_args!(
+                "blocks {blocks} were not verified, so one peer could have changed this answer"
+            ));
+        }
+        Ok(())
+    }
+
+    fn show_rest(&mut self) -> io::Result<()> {
         let rest = if self.show != Show::Ids { self.reader.finish() } else { Parts::default() };
         self.show_thoughts(&rest.thoughts)?;
         self.answer.append(rest.clone());
@@ -296,6 +326,10 @@ impl Transcript {
 /// Strangers' peers computed `text`: it must not get to steer the terminal.
 fn harmless(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+}
+
+fn listed(spans: &[Span]) -> String {
+    spans.iter().map(Span::to_string).collect::<Vec<_>>().join(", ")
 }
 
 fn named(chain: &[(NodeId, Span)]) -> Vec<(String, u16, u16)> {

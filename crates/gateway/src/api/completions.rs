@@ -12,6 +12,7 @@ use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Token, Usage};
 use crate::served::Served;
+use crate::unverified;
 
 /// OpenAI's default.
 const COMPLETION_TOKENS: u32 = 16;
@@ -24,8 +25,12 @@ impl Reply for Completion {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Completion), ApiError> {
         let prompts = order::prompts(fields, "prompt", &served.model)?;
         let own_limit = (fields.take("max_tokens")?, "max_tokens");
+        let is_lifted = order::lifts_limit(fields);
         let (max_tokens, limit_field) = order::limit(fields, own_limit)?;
-        let max_tokens = max_tokens.unwrap_or(COMPLETION_TOKENS);
+        let is_cut_to_fit = is_lifted && max_tokens.is_none();
+        let longest = prompts.iter().map(Vec::len).max().unwrap_or(0) as u32;
+        let room = served.model.info().context.saturating_sub(longest);
+        let max_tokens = max_tokens.unwrap_or(if is_cut_to_fit { room } else { COMPLETION_TOKENS });
         let (logprobs, echo) = (fields.within("logprobs", 0..=order::MOST_LOGPROBS)?, fields.flag("echo")?);
         // Scoring a prompt is work enough, with no token to follow.
         let limit = max_tokens.max((echo && logprobs.is_some()).into());
@@ -39,6 +44,7 @@ impl Reply for Completion {
             prompts,
             n,
             max_tokens,
+            is_cut_to_fit,
             stops,
             logprobs,
             echo,
@@ -141,10 +147,10 @@ impl Frame {
         choice
     }
 
-    /// A chunk, or most of a whole answer. If its first choice has ended, it repeats that choice's seed and digest.
+    /// A chunk, or most of a whole answer. If its first choice has ended, it repeats that choice's seed, digest and unverified blocks.
     pub fn around(&self, object: &str, choices: Vec<Value>) -> Value {
         let mut frame = json!({"id": self.id, "object": object, "created": self.created, "model": self.model.info().name});
-        for field in ["seed", "digest"] {
+        for field in ["seed", "digest", unverified::FIELD] {
             if let Some(value) = choices.first().and_then(|choice| choice.get(field)) {
                 frame[field] = value.clone();
             }
