@@ -1,0 +1,49 @@
+//! Sessions take turns on a downlink that is too thin for all their steps at once.
+
+use std::time::Duration;
+
+use super::Shared;
+use crate::limits::*;
+use crate::time::from_ms;
+use crate::*;
+
+/// The share of it that their steps take if they have to take turns. The rest lets a queue drain.
+const STEPS_SHARE_OF_DOWNLINK: f32 = 0.95;
+
+#[derive(Default)]
+pub(super) struct DownlinkTurns {
+    /// When the downlink will have carried the rows of all tokens that have been given a turn.
+    booked: Time,
+}
+
+impl Shared {
+    /// When a session may send its next token, whose `rows` will come back over the downlink. Where all sessions' rows together would take that
+    /// for long, they wait here and not in the link's queue, in which the answers that show a hole would wait behind them.
+    pub fn take_downlink_turn(&mut self, now: Time, rows: u32) -> Time {
+        let took = self.downlink_time(rows);
+        if !self.rations_downlink(rows) {
+            return now;
+        }
+        // However much else has come, nobody waits for more than two rounds.
+        self.turns.booked = self.turns.booked.min(now + 2 * self.sessions as u32 * took);
+        let turn = self.turns.booked.saturating_sub(DOWNLINK_MEMORY / 2).max(now);
+        self.turns.booked = self.turns.booked.max(now) + took.div_f32(STEPS_SHARE_OF_DOWNLINK);
+        turn
+    }
+
+    /// Notes that a message with no rows `took` so much of the time for which turns have been given.
+    pub fn on_downlink_used(&mut self, now: Time, took: Duration) {
+        if self.turns.booked > now {
+            self.turns.booked += took;
+        }
+    }
+
+    /// Whether sessions take turns on the downlink, if each is sent so many `rows` for a token.
+    pub fn rations_downlink(&self, rows: u32) -> bool {
+        self.sessions > 1 && self.sessions as u32 * self.downlink_time(rows) > LONGEST_DOWNLINK_QUEUE
+    }
+
+    fn downlink_time(&self, rows: u32) -> Duration {
+        rows * from_ms(crate::config::transfer_ms(self.config.position_bytes, self.config.link.down_mbit))
+    }
+}

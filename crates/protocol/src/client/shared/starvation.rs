@@ -1,0 +1,66 @@
+//! A session that starves keeps newcomers back: its own client's, and through the holders those of all others.
+
+use rustc_hash::FxHashMap;
+
+use super::Shared;
+use crate::client::brake::Brake;
+use crate::limits::*;
+use crate::*;
+
+#[derive(Default)]
+pub(super) struct Starvation {
+    /// The blocks for which one of its sessions last starved, and when.
+    starving: Option<(Span, Time)>,
+    /// What verified newcomers are told for the sake of one that lacks a second holder, and when it last did.
+    lacking_witness: Option<(GenerateError, Time)>,
+    /// When each peer was last told that a session starves.
+    told_starving: FxHashMap<NodeId, Time>,
+}
+
+impl Starvation {
+    pub fn expire(&mut self, now: Time) {
+        self.told_starving.retain(|_, at| now - *at < STARVING_LEASE);
+    }
+}
+
+impl Shared {
+    /// Tells the holders of one of its blocks that a session starves. That is enough to keep every newcomer out. Sessions are
+    /// advanced oldest first, so each peer hears of the oldest.
+    pub fn report_starving(&mut self, now: Time, starving: Starving) {
+        self.starvation.starving = Some((starving.span, now));
+        let holders =
+            self.discovery.membership().holders(Span::new(starving.span.start, starving.span.start + 1));
+        let is_due =
+            |peer| self.starvation.told_starving.get(&peer).is_none_or(|&at| now - at >= STARVING_LEASE / 3);
+        let outage = self.detector.outage(now);
+        let is_reachable = |it: &Advert| {
+            !self.detector.is_suspect(it.contact.id) && outage.doubt(it.contact.id, it.coordinates) == 0.0
+        };
+        for advert in
+            holders.filter(|it| is_due(it.contact.id) && is_reachable(it)).cloned().collect::<Vec<_>>()
+        {
+            self.starvation.told_starving.insert(advert.contact.id, now);
+            self.ask(now, &advert, Message::Starving(starving));
+        }
+        self.discovery.find_room(now, starving.span);
+    }
+
+    /// Notes that a session waits for a further holder of `blocks`, and the `refusal` for others that would take it.
+    pub fn on_lack_of_witness(&mut self, now: Time, blocks: Span, refusal: GenerateError) {
+        self.starvation.lacking_witness = Some((refusal, now));
+        self.discovery.find_room(now, blocks);
+    }
+
+    /// Why the client starts no new session now, if it does not: it must first see through those that it has.
+    pub fn holds_back_newcomers(&self, now: Time, are_verified: bool) -> Option<GenerateError> {
+        if Brake::is_overwhelmed(self.lag.at_most()) {
+            return Some(GenerateError::Overwhelmed { retry_after: BUSY_RETRY });
+        }
+        let is_recent = |at: Time| now - at < STARVATION_MEMORY;
+        let starving = self.starvation.starving.filter(|it| is_recent(it.1));
+        let busy = starving.map(|(full, _)| GenerateError::Busy { full, retry_after: BUSY_RETRY });
+        let lacking_witness =
+            self.starvation.lacking_witness.as_ref().filter(|it| are_verified && is_recent(it.1));
+        busy.or_else(|| lacking_witness.map(|it| it.0.clone()))
+    }
+}
