@@ -10,12 +10,16 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::limits::{BRAKE_MEMORY, BUSY_LAG, HALVING_LAG, IDLE_LAG, LONGEST_REST};
+use crate::limits::{BUSY_LAG, IDLE_LAG, LONGEST_REST};
 use crate::time::from_ms;
 
 /// The brake is fully on at a rest of this many tokens' time.
 const MOST_RESTED_TOKENS: f32 = 3.0;
 const KEPT_IF_ON_TIME: f32 = 0.8;
+/// At this lag a client halves the pace of its sessions.
+const HALVING_LAG: Duration = Duration::from_millis(24);
+/// A late client's rest after each token shrinks by one token's time in this long.
+const BRAKE_MEMORY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Brake {
@@ -61,6 +65,7 @@ fn rested_tokens_at(lag: Duration) -> f32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::BUSY_LAG;
 
     const SECOND: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::limits::{DIAL_SPACING, LONGEST_LAG_SLACK, POLL_SPACING, QUESTION_SPACING};
+use crate::limits::LONGEST_LAG_SLACK;
 
 const QUESTIONS_AT_ONCE: u32 = 256;
 /// Enough to ask all the holders of one block in the largest shard.
@@ -16,6 +16,12 @@ const DIALS_AT_ONCE: u32 = 64;
 const ROUTINE_PART: u32 = 4;
 /// The dials of a client that runs very late count this many times.
 const LATE_DIAL: f32 = 8.0;
+/// A client asks one question in this time at most. With its answer, a question takes about half of that in CPU time.
+const QUESTION_SPACING: Duration = Duration::from_micros(300);
+/// Polls get only a part of that, as it is the other questions that end a wait.
+const POLL_SPACING: Duration = Duration::from_millis(1);
+/// Beyond a burst, a client dials at most one peer in this time just to see whether it is there.
+const DIAL_SPACING: Duration = Duration::from_millis(250);
 
 pub(super) struct Budget {
     questions: Bucket,
@@ -95,6 +101,7 @@ impl Bucket {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::LONGEST_LAG_SLACK;
 
     /// How many dials a client that always wants one makes in ten seconds.
     fn dials(is_urgent: bool, slack: Duration) -> usize {

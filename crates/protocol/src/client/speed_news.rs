@@ -1,12 +1,15 @@
 //! How often one peer's change of speed makes a client's sessions plan again. A plan for each costs far more than the message does.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
-use crate::limits::SPEED_NEWS_PERIOD;
 use crate::{NodeId, Time};
 
 /// So many changes may come close together, as when a peer slows down in several steps.
 const BURST: u32 = 3;
+/// Beyond a burst, one peer's changes of speed bring new plans at most this often.
+const SPEED_NEWS_PERIOD: Duration = Duration::from_secs(1);
 
 /// For each peer, when it will have paid off the changes that were acted on.
 #[derive(Default)]

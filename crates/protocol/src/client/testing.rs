@@ -9,7 +9,7 @@ use super::progress::{Progress, WINDOW};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
 use crate::limits::REPAIR_QUEUE;
-use crate::*;
+use crate::{Advert, Class, Link, NodeConfig, NodeId, Request, SessionId, Span, Strategy, Time, ToyKeys};
 
 pub(super) const ALL: Span = Span::new(0, 8);
 pub(super) const FRONT: Span = Span::new(0, 4);

@@ -4,15 +4,19 @@
 //! takes some share of a round trip. A few peers [measure](super::PathProber) that share, and put it in their adverts.
 //! Without loss it is zero, and so is all that this module adds to a price.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
-use crate::limits::{LEASE, PATH_CENSUS_PERIOD, PATH_SURVEY_PERIOD};
+use crate::limits::{LEASE, PATH_SURVEY_PERIOD};
 use crate::{Coordinates, NodeId, SessionId, Time};
 
 /// No peer is believed that a round trip carries less than this, which would mean a loss of some 5%.
 const LEAST_WINDOW_BYTES: f32 = 8192.0;
 /// A connection's queue is priced as if it were never busier than this.
 const MOST_BUSY: f32 = 0.9;
+/// A client takes the median of what peers have measured of far paths anew at least this often.
+const PATH_CENSUS_PERIOD: Duration = Duration::from_secs(12);
 
 pub(crate) struct FarPaths {
     row_trips: f32,

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{SLOW_START_MEMORY, TCP_RESTART};
 use crate::{NodeId, Time};
 
 /// TCP's first congestion window, of ten segments.
 const FIRST_WINDOW_BYTES: f32 = 14_480.0;
 /// About the most bulk that can stand before an answer: what a socket takes until its backpressure, and one piece more.
 const MOST_QUEUED_BYTES: f32 = 224.0 * 1024.0;
+/// After a silence of this long TCP starts again from one segment, and it is slow for [`SLOW_START_MEMORY`].
+const TCP_RESTART: Duration = Duration::from_secs(1);
+const SLOW_START_MEMORY: Duration = Duration::from_secs(5);
 
 /// The connections on which an answer may wait for a window to grow.
 #[derive(Default)]

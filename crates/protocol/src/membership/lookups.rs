@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use super::actions::{Action, Actions};
 use super::table::Membership;
-use crate::limits::*;
+use crate::limits::DHT_ADVERT_TRUST;
 use crate::{DhtKey, Time};
+
+/// Without gossip, a node reads the DHT once in this time for each peer it knows, which bounds its traffic.
+const DHT_READ_TIME_PER_PEER: Duration = Duration::from_millis(80);
+/// However small the swarm is, it reads no more often than this.
+const SHORTEST_DHT_READ_PERIOD: Duration = Duration::from_secs(2);
 
 /// How often a node that has no gossip reads the DHT: seldom in a large swarm, but before what it has read expires.
 pub(super) fn read_period(table: &Membership) -> Duration {

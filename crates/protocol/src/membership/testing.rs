@@ -12,7 +12,10 @@ use super::table::Membership;
 use super::{Discovery, Member};
 use crate::limits::PEER_TICK;
 use crate::placement::{Directive, Placement};
-use crate::*;
+use crate::{
+    Address, Advert, Contact, Cost, DHT_LIFETIME, DhtKey, Holding, Link, Message, NodeConfig, NodeId,
+    PeerConfig, PeerEvent, Span, Strategy, Time, ToyKeys,
+};
 
 /// Between four regions, in ms.
 pub(crate) const ROUND_TRIPS: [[u16; 4]; 4] =

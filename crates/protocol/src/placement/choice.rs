@@ -5,7 +5,7 @@ use rand::RngExt;
 use super::coverage::{Coverage, affinity, blocks_with_fewer};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
-use crate::*;
+use crate::{Advert, NodeId, PeerState, Rng, Span};
 
 /// A joining peer keeps its choice unless another span has become this many times better.
 const RECHOOSE_GAIN: f32 = 1.2;

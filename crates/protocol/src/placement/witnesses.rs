@@ -7,9 +7,12 @@ use rand::seq::SliceRandom;
 
 use super::choice::Situation;
 use super::{HOLDERS_ASKED, blocks_with_fewer};
-use crate::limits::{LONGEST_MOVE_BACKOFF, PLACEMENT_PERIOD};
+use crate::limits::PLACEMENT_PERIOD;
 use crate::membership::Member;
-use crate::*;
+use crate::{Advert, NodeId, PeerState, Rng, Span, Time};
+
+/// After drains that were in vain, a peer puts off moves that close no hole for at most this long.
+const LONGEST_MOVE_BACKOFF: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct Witnesses {

@@ -12,9 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::allowance::Allowance;
-use crate::limits::{
-    CUT_MEMORY, CUT_SPREAD, HEAD_START, HEAL_TIME, LONGEST_ABSENCE, STARVING_LEASE, SYN_PERIOD,
-};
+use crate::limits::{CUT_MEMORY, CUT_SPREAD, HEAD_START, STARVING_LEASE, SYN_PERIOD};
 use crate::membership::CutOffChain;
 use crate::time::{from_ms, to_ms};
 use crate::{NodeId, ReplicaId, Time};
@@ -29,6 +27,10 @@ const PEERS_OF_A_CUT: usize = 3;
 const ROUND_TRIPS_OF_A_RETURN: u32 = 7;
 /// A cut can be played, so belief in returns is rationed. It comes back soon enough for a link that flaps.
 const BELIEF_RETURNS: u32 = 4;
+/// Unless peers went down with them, silent clients are expected for only this long. Most likely they were stopped.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(45);
+/// After a heal, a session that starved beyond the cut needs this long for its dials and its next token.
+const HEAL_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Absentees {

@@ -12,7 +12,7 @@ use super::kv_store::{Ignore, KvStore};
 use super::reserve::LEAST_RESERVE;
 use crate::limits::{NEWCOMER_QUEUE, STARVING_LEASE};
 use crate::time::to_ms;
-use crate::*;
+use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
 
 /// When the line is full, the lowest in rank is forgotten.
 const MOST_STARVING: usize = 256;
@@ -165,6 +165,7 @@ mod tests {
 
     use super::super::kv_store::Standing;
     use super::*;
+    use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
 
     const ALL: Span = Span::new(0, 2);
     const STRANGER: NodeId = NodeId([1; 32]);

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use super::budget::Budget;
 use crate::Time;
-use crate::limits::{LONGEST_BACKFILL_WAIT, PEER_TICK};
+use crate::limits::PEER_TICK;
+
+/// Background work waits this long for idle time. It gathers for one tick, and has another to be done in.
+const LONGEST_BACKFILL_WAIT: Duration = PEER_TICK.saturating_mul(2);
 
 /// Knows for how long background work has been waiting.
 #[derive(Default)]
@@ -53,6 +56,7 @@ impl Backfill {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::PEER_TICK;
     use crate::server::budget::Conditions;
     use crate::{Cost, Span};
 

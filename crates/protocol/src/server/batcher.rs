@@ -16,7 +16,8 @@ use crate::health::{EventLoopLag, Speed};
 use crate::limits::LONGEST_TOKEN;
 use crate::scheduler::{Scheduler, Turn};
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::work::BatchShape;
+use crate::{Class, Cost, Demand, Job, NodeId, ReplicaId, Role, Span, Time};
 
 /// Beside a repair or a prefill, background work takes at most this share of a batch's fixed cost.
 const BACKGROUND_BESIDE_BULK: f32 = 0.3;

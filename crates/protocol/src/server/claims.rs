@@ -9,7 +9,7 @@ use super::kv_store::Ignore;
 use super::reputation::Owner;
 use crate::limits::LAPSE;
 use crate::time::from_ms;
-use crate::*;
+use crate::{Load, Message, NodeId, Output, Refusal, ReplicaId, Role, Span, Time, Work};
 
 /// A replica has lapsed once it has had no inputs for this many times as long as a page takes through the whole model.
 const LAPSE_PAGES: f32 = 4.0;

@@ -4,7 +4,7 @@ use relay_model::PAGE_POSITIONS;
 
 use super::budget::Conditions;
 use super::{Server, self_test};
-use crate::*;
+use crate::{Job, Message, NodeId, Output, Time, Work};
 
 impl Server {
     /// Returns the answers to the peer's own challenge, if the batch has them.

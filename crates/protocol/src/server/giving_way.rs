@@ -3,13 +3,19 @@
 //! An older session asks again every second or two, so it soon takes the room that is kept for it. One that has not is too large for
 //! that room, or does not exist. It loses little by being passed: no newcomer gets in while it starves, so the repairs come to an end.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
-use crate::limits::{GIVING_WAY, GIVING_WAY_MEMORY};
 use crate::{NodeId, SessionId, Time};
 
 /// When the table is full, further repairs give way to nobody.
 const MOST_REPAIRS: usize = 4096;
+/// A repair leaves room that it could take to older sessions for this long. Each of them asks again sooner, and the repair still
+/// resumes within the 10 s that are promised.
+const GIVING_WAY: Duration = Duration::from_secs(3);
+/// It has to wait anew if it has not asked for this long.
+const GIVING_WAY_MEMORY: Duration = Duration::from_secs(15);
 
 pub(super) type Repair = (NodeId, SessionId);
 

@@ -1,5 +1,7 @@
 //! What a peer makes of a spec: whether it takes the replica on, and what it quotes. [`admission`](super::admission) has the rule.
 
+use std::time::Duration;
+
 use super::Server;
 use super::admission::{Admission, Applicant};
 use super::downlink::stream_class;
@@ -9,13 +11,19 @@ use super::promise::Promise;
 use super::replica::{Heritage, Replica};
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
-use crate::limits::{SHORT_PREFILL, UNPAID_ROOM};
+use crate::limits::SHORT_PREFILL;
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
-use crate::*;
+use crate::{
+    Class, Demand, Load, Message, NodeId, Output, Refusal, ReplicaId, ReplicaSpec, Role, SourceIp, Span,
+    Starving, Time,
+};
 
 /// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
 const IN_USE: f32 = 1.0 / 8.0;
+/// Replays that an address gives up may keep a whole KV cache empty for this long, or a part of it for longer. Its next ones are
+/// believed only as far as their rows come.
+const UNPAID_ROOM: Duration = Duration::from_secs(8);
 
 impl Server {
     pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {

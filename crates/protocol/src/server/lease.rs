@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use super::grant::Growth;
 use super::kv_store::Standing;
-use crate::limits::{LAPSE, LEASE, LONGEST_CUT, SUSPICION_MEMORY};
+use crate::limits::{LAPSE, LEASE, SUSPICION_MEMORY};
 use crate::{Role, Time};
 
 /// How much faster a replica lapses that claims the whole KV cache and does not use it.
 const HOARDING_PENALTY: f32 = 4.0;
+/// How long a peer expects a client that has gone silent to come back from beyond a cut.
+const LONGEST_CUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Lease {
     /// When the replica was granted its present role.
@@ -120,6 +122,7 @@ impl Lease {
 mod tests {
     use super::*;
     use crate::Demand;
+    use crate::limits::{LAPSE, LEASE, SUSPICION_MEMORY};
 
     const DEMAND: Demand =
         Demand { length: 10, expected_length: 20, pace_ms: 100.0, rank: 7, max_queue_ms: 0.0, owed_rows: 0 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{FASTEST_OWED_PACE, LOAD_MEMORY, LONGEST_ROUND, SLOW_TOKEN};
+use crate::limits::{FASTEST_OWED_PACE, SLOW_TOKEN};
 use crate::time::to_ms;
 use crate::{Cost, Time};
 
@@ -10,6 +10,10 @@ use crate::{Cost, Time};
 const ALWAYS_ADMITTED: u16 = 16;
 /// Newcomers are refused once the steady streams take this share of the uplink. The rest is for prefills and repairs.
 const MOST_STEADY_UPLINK: f32 = 0.6;
+/// One token of all its sessions must not take longer than this, or a peer admits no more.
+const LONGEST_ROUND: Duration = Duration::from_millis(2500);
+/// A peer's load is averaged over about this long.
+const LOAD_MEMORY: Duration = Duration::from_secs(10);
 
 /// What the running replicas bring, ms after ms.
 #[derive(Clone, Copy, Default)]

@@ -9,7 +9,6 @@ use relay_model::PAGE_POSITIONS;
 
 use super::grant::Growth;
 use crate::Demand;
-use crate::limits::{LONGEST_FORECAST, LONGEST_PROMISE, REPLAY_TRIAL};
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 
@@ -17,6 +16,12 @@ use crate::time::to_ms;
 const MOST_SPEED_UP: f32 = 4.0;
 /// A session that is doubted is believed to grow by this many times the rows that it has sent.
 const DOUBTED_GROWTH: u32 = 10;
+/// Once a peer has waited this long for the rows of a replay, it expects at once only those that would come in
+/// [`LONGEST_PROMISE`], and the rest by and by.
+const REPLAY_TRIAL: Duration = Duration::from_secs(30);
+const LONGEST_PROMISE: Duration = Duration::from_secs(300);
+/// No room is kept for tokens that a session could not reach in this time, at the best pace that its rows bear out.
+const LONGEST_FORECAST: Duration = Duration::from_secs(1800);
 
 pub(super) struct Promise {
     admitted: Growth,

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{ADVERT_HANDLING, ANSWER_SHARE_MEMORY, MESSAGE_HANDLING};
-use crate::*;
+use crate::{Link, Message, NodeId, SourceIp, Time};
 
 /// Loads are shares of the peer's time. From the first of these, identities are held to their shares, and from the second,
 /// addresses are too.
@@ -19,6 +18,11 @@ const ANSWER_BYTES: u32 = 512;
 /// Lighter loads are forgotten. An idle peer notes none, and nor does a full table.
 const LEAST_LOAD: f32 = 1e-5;
 const MOST_ASKERS: usize = 8192;
+/// A stranger's share of a peer's answers is averaged over about this long.
+const ANSWER_SHARE_MEMORY: Duration = Duration::from_secs(10);
+/// What a stranger is charged, beside the answer, for a message and for each advert in it.
+const MESSAGE_HANDLING: Duration = Duration::from_micros(2);
+const ADVERT_HANDLING: Duration = Duration::from_micros(20);
 
 /// Syncs have an account of their own, so that a flood of them costs nobody their specs.
 pub(crate) struct RateLimiter {

@@ -9,12 +9,13 @@ use relay_model::PAGE_POSITIONS;
 use smallvec::SmallVec;
 
 use crate::NodeId;
-use crate::limits::RATION_PERIOD;
 
 /// Enough for a few replicas on one peer, and for the rows that broken connections lose.
 const PASSES: f32 = 6.0;
 /// All further nodes share the last one's ration.
 const MOST_NODES: usize = 32;
+/// A node that has used up its ration of a replica's outputs may read them once more in this time.
+const RATION_PERIOD: Duration = Duration::from_secs(60);
 
 /// The rows that each node has been sent.
 #[derive(Default)]

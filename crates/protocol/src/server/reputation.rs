@@ -1,10 +1,11 @@
 //! Whom a peer believes. It cannot check what a client claims, so it stops believing the clients, and the addresses, whose
 //! replicas lapse without ever computing.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
 use super::allowance::Allowance;
-use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, WARINESS};
 use crate::{NodeId, SourceIp, Time};
 
 /// When the table is full, only addresses are noted.
@@ -15,6 +16,12 @@ const MOST_DEFAULTS_PER_ADDRESS: f32 = 16.0;
 const DEFAULTERS_OF_AN_ATTACK: usize = 2;
 /// Belief in strangers who say that they starve comes back this many times more slowly than it is used up.
 const BELIEF_RETURNS: u32 = 20;
+/// How long a client that reserved room and never used it is not believed.
+const DEFAULTER_MEMORY: Duration = Duration::from_secs(600);
+/// For this long after several such clients were found out, nobody's word counts.
+const WARINESS: Duration = Duration::from_secs(15);
+/// A client that was turned away is taken to want room for this long.
+const CONTENTION_MEMORY: Duration = Duration::from_secs(15);
 
 /// A client, and the address that it comes from.
 pub(super) type Owner = (NodeId, SourceIp);
@@ -126,8 +133,6 @@ impl Reputation {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::limits::UNPROVEN_STARVING;
 

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::limits::{FIRST_GUESS_OF_THINKING, LONGEST_THINKING, SENT_AWAY_MEMORY};
 use crate::{NodeId, ReplicaId, Time};
 
 /// The counts are of about this many of the latest sessions.
@@ -19,6 +18,12 @@ const CONTINUED_SHARE: f32 = 0.2;
 const PAUSE_MARGIN: f32 = 1.15;
 /// Beyond this many clients that were sent away, the oldest is forgotten.
 const MOST_SENT_AWAY: usize = 256;
+/// A peer holds room for the next turn of a conversation for at most about this long.
+const LONGEST_THINKING: Duration = Duration::from_secs(300);
+/// And for this long until it has timed a user.
+const FIRST_GUESS_OF_THINKING: Duration = Duration::from_secs(12);
+/// A newcomer that was sent away for the sake of that room may have it, if it is back within this time.
+const SENT_AWAY_MEMORY: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(super) struct Retention {

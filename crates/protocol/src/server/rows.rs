@@ -3,7 +3,7 @@
 use super::Server;
 use super::replica::Replica;
 use crate::limits::BULK_MEMORY;
-use crate::*;
+use crate::{Class, NodeId, ReplicaId, Rows, Spent, Time, challenge};
 
 impl Server {
     pub(super) fn on_inputs(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::time::to_ms;
-use crate::*;
+use crate::{Cost, Job, ReplicaId, Span, Time};
 
 pub(super) struct Running {
     /// The replica of each job. A self-test has none.
@@ -58,6 +58,7 @@ impl Running {
 mod tests {
     use super::*;
     use crate::time::from_ms;
+    use crate::{Cost, Floats, Job, Slot, Span, Time};
 
     #[test]
     fn a_batch_stops_at_the_end_of_the_stride_that_it_is_in() {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use relay_model::{PAGE_POSITIONS, question};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::limits::{IDLE_MEASUREMENT, SELF_TEST_REST};
 use crate::{challenge, *};
 
 /// The second position attends to the first, so every weight has a part in the answer.
@@ -22,6 +21,10 @@ const MOST_ASKERS: usize = 1024;
 const CHALLENGES_PER_RUN: u32 = 8;
 /// Beyond this many, the last in line is dropped. That is the newest of the address with the most.
 const MOST_CHALLENGES: usize = 1024;
+/// A peer that has computed nothing for this long measures its speed.
+const IDLE_MEASUREMENT: Duration = Duration::from_secs(10);
+/// The least rest between two known-answer tests.
+const SELF_TEST_REST: Duration = Duration::from_millis(200);
 
 /// Each node that has asked, and its latest stamp.
 type Askers = BTreeMap<NodeId, u64>;

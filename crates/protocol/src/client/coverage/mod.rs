@@ -21,8 +21,8 @@ use self::roll_call::{Answer, Holder, overlooked, roll_call, sample, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{
-    DOWNLINK_MEMORY, HOLE_NOTICE, LATELY_SEEN, LATEST_NOTICE, LONGEST_LAG_SLACK, NOTABLE_PAUSE,
-    ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR,
+    DOWNLINK_MEMORY, HOLE_NOTICE, LATEST_NOTICE, LONGEST_LAG_SLACK, NOTABLE_PAUSE, ROLL_CALL_PERIOD,
+    UNUSUAL_DELAY, WHOLE_FOR,
 };
 use crate::membership::Membership;
 use crate::routing::holes;
@@ -30,6 +30,8 @@ use crate::{Advert, NodeId, PeerState, Span, Time};
 
 /// A holder that is unlikely to answer is asked after those that are up to this many times as far away.
 const UNLIKELY: u32 = 4;
+/// Blocks whose holder has answered a question this recent have not been a hole for long, however long the whole swarm has gone unseen.
+const LATELY_SEEN: Duration = Duration::from_millis(2500);
 
 /// All of a client's sessions share the evidence, and the pings that bring it.
 #[derive(Default)]
@@ -327,6 +329,7 @@ mod tests {
     use super::*;
     use crate::client::shared::Shared;
     use crate::client::testing::*;
+    use crate::limits::HOLE_NOTICE;
     use crate::membership::Discovery;
     use crate::membership::testing::Swarm;
 

@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, UNUSUAL_DELAY};
+use crate::limits::{HOLE_NOTICE, NOTABLE_DELAY, NOTABLE_PAUSE, UNUSUAL_DELAY};
 use crate::routing::holes;
 use crate::{NodeId, Span, Time};
 
 /// A proof takes a dial and two answers. Where that is longer than [`HOLE_NOTICE`], it gets its time.
 pub(super) const PROOF_ROUND_TRIPS: u32 = 5;
+/// A waiting session's peers are asked at least once in [`WHOLE_FOR`](crate::limits::WHOLE_FOR), so one that has not answered for this
+/// long was silent.
+const LONGEST_SILENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(in crate::client) struct Presences {

@@ -14,14 +14,16 @@ use crate::client::progress::Progress;
 use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{
-    BACKGROUND_RETRY, BRIDGE_PATIENCE, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER,
-};
+use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER};
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{Class, Coordinates, Message, NodeId, Refusal, Status, Time};
 
 /// A hop's first question to its source waits for the handshakes.
 const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
+/// The link between two hops has failed once the source has answered the client but not its reader for this long, beyond a dial.
+const LINK_SILENCE: Duration = Duration::from_secs(1);
+/// The client carries a hop's rows once that has not heard its source for this long, unless their time-outs alone are longer.
+const BRIDGE_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// For how long a hop may go without hearing its source.
 #[derive(Clone, Copy)]
@@ -426,6 +428,7 @@ fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Dura
 mod tests {
     use super::*;
     use crate::client::pipeline::testing::*;
+    use crate::{Class, Refusal, Status, Time};
 
     #[test]
     fn a_long_quote_is_a_reason_to_plan_again() {

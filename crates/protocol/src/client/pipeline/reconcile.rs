@@ -1,5 +1,7 @@
 //! Brings a pipeline's replicas to where they should be. This module fixes only the order: observe, poll, plan, switch, send.
 
+use std::time::Duration;
+
 use rand::RngExt;
 
 use super::choices::{Choices, Context};
@@ -14,9 +16,18 @@ use super::{Hop, Pipeline, standbys};
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::{Phase, Purpose, Replica};
 use crate::client::shared::Shared;
-use crate::limits::*;
+use crate::limits::{
+    END_OF_REFUSALS, LINE_SURVEY_PERIOD, MISSED_ANSWER_PATIENCE, NOTABLE_DELAY, NOTICE_AFTER, POLL_PERIOD,
+    PROBE_PERIOD, RENEWAL_PERIOD, REPAIR_QUEUE, RISKY_PAUSE, SEARCH_PERIOD, SETTLED_FAILURE,
+    SLOWEST_BELIEVED_PACE,
+};
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{Class, Refusal, Span, Time};
+
+/// A session looks for a better chain and better standbys about this often.
+const REVIEW: Duration = Duration::from_secs(12);
+/// A plan that has to wait for answers under way is made this much later.
+const SOONEST_REPLAN: Duration = Duration::from_millis(50);
 
 impl Pipeline {
     /// Does all that is due, and says when to be called again.
@@ -518,6 +529,7 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Time;
     use crate::client::pipeline::testing::*;
 
     #[test]

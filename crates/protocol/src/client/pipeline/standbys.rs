@@ -1,5 +1,7 @@
 //! Which standbys a pipeline wants, and when it thinks about them again.
 
+use std::time::Duration;
+
 use super::choices::{Choices, Context};
 use super::copies::{Lottery, SPEEDS_DIFFER};
 use super::replicas::{Chosen, Fallback};
@@ -7,9 +9,12 @@ use crate::client::planner::Choice;
 use crate::client::progress::Progress;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{RISKY_PAUSE, STANDBY_RETRY};
+use crate::limits::RISKY_PAUSE;
 use crate::time::to_ms;
 use crate::{PeerState, Role, Span, Time};
+
+/// A session looks for standbys that are missing at most this often.
+const STANDBY_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Standbys {

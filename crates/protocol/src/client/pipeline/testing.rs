@@ -7,7 +7,7 @@ use crate::activation_log::ActivationLog;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 pub(super) use crate::client::testing::*;
-use crate::*;
+use crate::{Advert, Load, Message, Status, Time};
 
 pub(super) struct Rig {
     pub shared: Shared,

@@ -1,11 +1,15 @@
 //! How long one replica has held its session up since the last token, and whether it had said so beforehand.
 
+use std::time::Duration;
+
 use crate::Time;
-use crate::limits::{INFLOW_SAMPLE, LONGEST_QUEUE};
+use crate::limits::LONGEST_QUEUE;
 use crate::time::to_ms;
 
 /// Work that takes up to this many times its prediction is not stuck.
 pub(in crate::client) const TOLERATED_SLOWNESS: f32 = 3.0;
+/// A client times a session's own bulk on a far path for this long, of which TCP's slow start is a small part.
+const INFLOW_SAMPLE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(in crate::client) struct Delays {
@@ -155,9 +159,8 @@ impl Overrun {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+    use crate::limits::LONGEST_QUEUE;
 
     /// The overrun of a replica with 100 rows to compute at 10 ms each, that has done so many after a second.
     fn overrun_ms(done: u32) -> f32 {

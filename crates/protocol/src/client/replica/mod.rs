@@ -7,6 +7,7 @@ mod readers;
 mod vouching;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
 
@@ -21,14 +22,18 @@ use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
-use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, LONGEST_GRACE, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{
+    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
+};
 
 /// A replica this few rows behind is keeping up.
 const READY_ROWS: u32 = 3 * BACKGROUND_ROWS;
 /// The share of a slow token's time that a session gives up to be surer of a failure.
 const GRACE_SHARE: f32 = 0.125;
+/// Where a token takes seconds, an answer is given up to this much longer.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 
 pub(super) struct Replica {
     pub id: ReplicaId,

@@ -62,7 +62,7 @@ mod tests {
     use crate::client::replica::Replica;
     use crate::client::shared::Shared;
     use crate::client::testing::*;
-    use crate::*;
+    use crate::{Message, Output, Time};
 
     /// Else it would be dropped for want of a connection, and the answer to the spec that dials one would pass for its confirmation.
     #[test]

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use crate::GenerateError;
 use crate::client::progress::{WaitReason, is_long_prefill};
-use crate::limits::*;
+use crate::limits::{
+    ADMISSION_PATIENCE, BUSY_RETRY, END_OF_REFUSALS, LATEST_REFUSAL, LONG_PREFILL, NEWCOMER_PATIENCE,
+    SHORT_PREFILL,
+};
 
 /// When a hole closes, a prefill takes this many times as long as it would alone.
 const QUEUE_AFTER_A_HOLE: f32 = 4.0;

@@ -24,11 +24,15 @@ use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
 use super::verify::Verifier;
-use crate::limits::{
-    ADMISSION_PATIENCE, END_OF_REFUSALS, HOLD_BACK_PERIOD, LATEST_REFUSAL, NEWCOMER_PATIENCE,
-};
+use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE};
 use crate::time::to_ms;
-use crate::*;
+use crate::{
+    Floats, Footprint, GenerateError, Message, NodeId, Output, Request, SessionEvent, SessionId, Spent, Time,
+    Work,
+};
+
+/// A client looks this often whether a session that it holds back may start.
+const HOLD_BACK_PERIOD: Duration = Duration::from_millis(125);
 
 pub(super) struct Session {
     stream: Stream,

@@ -5,8 +5,14 @@ use std::time::Duration;
 use super::replay_progress::ReplayProgress;
 use super::stall::{self, Wait};
 use crate::client::progress::WaitReason;
-use crate::limits::{HOLE_NOTICE, LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN, WHOLE_FOR};
+use crate::limits::{HOLE_NOTICE, LONGEST_REPAIR, NOTICE_AFTER, WHOLE_FOR};
 use crate::{SessionEvent, Span, Stall, Time};
+
+/// After this long under a capacity stall a session keeps newcomers out, in good time for the 10 s that are promised.
+const STARVING_AFTER: Duration = Duration::from_secs(6);
+/// When a hole ends, its holder may have been back for this long. [`LONGEST_REPAIR`](crate::limits::LONGEST_REPAIR) leaves a margin for a
+/// longer time.
+const UNNOTICED_RETURN: Duration = Duration::from_secs(2);
 
 pub(super) struct Notices {
     /// The stall that is in force.

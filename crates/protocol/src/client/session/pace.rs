@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::client::replica::TOLERATED_SLOWNESS;
 use crate::health::Estimate;
-use crate::limits::{LATEST_NOTICE, NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_PACE};
+use crate::limits::{LATEST_NOTICE, NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE};
 use crate::time::{from_ms, to_ms};
 
 /// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
@@ -16,6 +16,8 @@ const PREDICTION_SPREAD: f32 = 0.1;
 const LASTING_EXCESS: f32 = 1.2;
 /// So many quick tokens in a row are no chance.
 const PUNCTUAL_TOKENS: u32 = 8;
+/// What a token is taken to need until a route predicts it.
+const UNKNOWN_PACE: Duration = Duration::from_millis(300);
 
 pub(super) struct Pace {
     wait: Estimate,
@@ -81,6 +83,7 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::{POLL_PERIOD, SLOWEST_BELIEVED_PACE};
 
     #[test]
     fn a_prediction_is_believed_only_as_far_as_tokens_bear_it_out() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Stall;
 use crate::client::progress::WaitReason;
-use crate::limits::*;
+use crate::limits::{LATEST_NOTICE, LONGEST_REPAIR};
 use crate::time::from_ms;
 
 /// A repair that takes this many times as long as it would on idle peers is waiting for other sessions.
@@ -50,6 +50,7 @@ pub(super) fn name(wait: Wait) -> Stall {
 mod tests {
     use super::*;
     use crate::Span;
+    use crate::limits::LATEST_NOTICE;
 
     const BLOCKS: Span = Span::new(4, 8);
 

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::limits::{LONGEST_BELIEVED_QUEUE, QUEUE_ADVANCE};
+use crate::limits::LONGEST_BELIEVED_QUEUE;
 
 /// A replay that starts again counts as progress this often in one wait. After that only new ground does, or a peer that lets
 /// each replay get half way could keep a session waiting for ever.
 const MOST_FRESH_STARTS: u32 = 3;
+/// A quoted queue that has shrunk by this much has moved.
+const QUEUE_ADVANCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Standstill {
     since: Time,

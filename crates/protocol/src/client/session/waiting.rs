@@ -10,9 +10,22 @@ use super::{Session, stall};
 use crate::client::coverage::Query;
 use crate::client::progress::WaitReason;
 use crate::client::shared::Shared;
-use crate::limits::*;
+use crate::limits::{
+    ADMISSION_PATIENCE, BUSY_RETRY, FAILURE_IN_FLIGHT, HOLE_NOTICE, LATEST_REFUSAL, LONGEST_LAG_SLACK,
+    LONGEST_REST, NEWCOMER_PATIENCE, NOTICE_AFTER, WHOLE_FOR,
+};
 use crate::time::from_ms;
-use crate::*;
+use crate::{GenerateError, SessionEvent, Span, Stall, Starving, Time};
+
+/// What [`LATEST_REFUSAL`] leaves of the 30 s within which a session may be refused.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
+/// However short a request's stall time-out is, a chain that has been neither lost nor refused has this long to show progress.
+const SHORTEST_STANDSTILL: Duration = Duration::from_secs(30);
+/// A waiting session looks this often whether its user should be told something new.
+const NOTICE_PERIOD: Duration = Duration::from_millis(250);
+/// A newcomer that has been refused as full waits this long for holders that it has yet to try. That is time to probe a silent one
+/// twice, or to take one from the other side.
+const UNTRIED_HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Session {
     /// Says when to look again.
@@ -355,6 +368,7 @@ fn attribute(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Time;
     use crate::client::testing::*;
 
     const SLOW: WaitReason = WaitReason::Slow(BACK);

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::routing::holes;
-use crate::*;
+use crate::{NodeId, Span};
 
 impl Shared {
     /// The smallest of the largest KV caches of each of `blocks`, and where that is, if all have holders and it lacks

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use super::Shared;
-use crate::limits::*;
+use crate::Time;
+use crate::limits::DOWNLINK_MEMORY;
 use crate::time::from_ms;
-use crate::*;
 
 /// The share of it that their steps take if they have to take turns. The rest lets a queue drain.
 const STEPS_SHARE_OF_DOWNLINK: f32 = 0.95;
+/// Sessions whose steps would together take the downlink for longer than this take turns.
+const LONGEST_DOWNLINK_QUEUE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct DownlinkTurns {

@@ -18,11 +18,14 @@ use super::prefix_cache::PrefixCache;
 use super::verify::Census;
 use crate::feed::OVERDUE_STEPS;
 use crate::health::{CostModel, EventLoopLag, FailureDetector, SlowStart, herd_size};
-use crate::limits::*;
+use crate::limits::{ORIENTATION, PROBE_PERIOD, REPLY_SLACK, UNKNOWN_ROUND_TRIP};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::time::from_ms;
-use crate::*;
+use crate::{
+    Advert, Coordinates, Message, NodeConfig, NodeId, ReplicaId, Rng, Secret, SessionEvent, SessionId, Span,
+    Time,
+};
 
 /// The share of a busy downlink's time that does not count against peers. If all of it did, a flood would keep anybody from being suspected.
 pub(super) const EXCUSED_DOWNLINK: f32 = 0.75;
@@ -32,6 +35,10 @@ pub(super) const DOWNLINK_SHARE: f32 = 0.5;
 const RELAYED_DIAL: u32 = 3;
 /// Where more sessions than this share a peer, its queue is steady enough to show in the measured round trips.
 const MOST_STEPS_AT_ONCE: u32 = 8;
+/// The most that is added to the wait for an answer, for the rows that may be ahead of it on the peer's side.
+const LONGEST_ROWS_AHEAD: Duration = Duration::from_secs(3);
+/// A client takes no distant peer to be further away than this, so that a hole is still told in time.
+const LONGEST_FAR_ROUND_TRIP: Duration = Duration::from_millis(800);
 pub(super) struct Shared {
     pub config: NodeConfig,
     pub discovery: Discovery,
@@ -323,6 +330,7 @@ impl Shared {
 mod tests {
     use super::*;
     use crate::client::testing::*;
+    use crate::{Advert, Coordinates, Time};
 
     #[test]
     fn an_answer_may_wait_for_the_window_of_a_connection_that_carries_bulk() {

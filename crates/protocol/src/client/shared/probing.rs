@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use super::Shared;
 use crate::client::coverage::{Query, View, probe_turn};
 use crate::limits::LINE_SURVEY_PERIOD;
-use crate::*;
+use crate::{Advert, Demand, Message, Span, Time};
 
 /// How many silent holders a session that lacks some blocks probes at a time.
 const SILENT_PROBES: usize = 2;

@@ -1,11 +1,16 @@
 //! A session that starves keeps newcomers back: its own client's, and through the holders those of all others.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
 use super::Shared;
 use crate::client::brake::Brake;
-use crate::limits::*;
-use crate::*;
+use crate::limits::{BUSY_RETRY, STARVING_LEASE};
+use crate::{Advert, GenerateError, Message, NodeId, Span, Starving, Time};
+
+/// A client starts no new session for this long after one of its own was last seen to starve.
+const STARVATION_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Starvation {

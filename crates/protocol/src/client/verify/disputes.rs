@@ -1,5 +1,7 @@
 //! What a verifier does when its pipelines differ, or cannot find peers of their own.
 
+use std::time::Duration;
+
 use rand::seq::SliceRandom;
 use relay_model::NotFinite;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -12,13 +14,10 @@ use super::side::Side;
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{
-    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, MISSED_ANSWER_PATIENCE,
-    PARTITION_PERIOD,
-};
+use crate::limits::{LONGEST_STUCK_HOP, MISSED_ANSWER_PATIENCE, PARTITION_PERIOD};
 use crate::routing::holes;
 use crate::time::to_ms;
-use crate::*;
+use crate::{Advert, GenerateError, NodeId, PeerState, SessionEvent, Span, Time};
 
 /// With this many pipelines that all differ, each in turn makes way for a new one.
 const MOST_SIDES: usize = 3;
@@ -26,6 +25,12 @@ const MOST_SIDES: usize = 3;
 const DISPUTE_ROUND_TRIPS: u32 = 5;
 /// When more peers than this say that they are full, so is the swarm.
 const MOST_DOUBTED_REFUSERS: usize = 2;
+/// Time for a known-answer test across the world, and a second opinion. Nothing is repaired meanwhile.
+const LONGEST_DISPUTE: Duration = Duration::from_millis(1500);
+/// A session that cannot go on without a liar lets it take the test again after this long.
+const LIAR_RETEST: Duration = Duration::from_secs(5);
+/// Time for holders that come back together to be heard of, before a peer may change sides.
+const CHAIN_SWITCH_DELAY: Duration = Duration::from_secs(4);
 
 impl Verifier {
     pub(super) fn judge(

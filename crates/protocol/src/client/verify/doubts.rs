@@ -4,15 +4,17 @@
 //! those that have been in the most, as far as the swarm can spare them. Each further dispute then clears somebody.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::DOUBTED_REST;
 use crate::{NodeId, Span, Time};
 
 /// Beyond this many peers, the least doubted are forgotten.
 const MOST_DOUBTED: usize = 1024;
+/// The least and the most time before a peer that has been in several disputes is tried again, for want of another.
+const DOUBTED_REST: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Doubts {

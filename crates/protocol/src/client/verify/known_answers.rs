@@ -4,16 +4,19 @@
 //! outvoted. That finds every peer whose arithmetic is wrong, all in one round trip and with no replay. It does not find one
 //! that lies only when it pleases.
 
+use std::time::Duration;
+
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::KNOWN_ANSWER_PATIENCE;
-use crate::*;
+use crate::{Advert, Message, NodeId, Span, Time};
 
 /// Beyond this many peers, all are forgotten and the session's peers are asked anew.
 const MOST_TAKERS: usize = 1024;
+/// A known-answer test should have been answered in this time.
+const KNOWN_ANSWER_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct KnownAnswers {
     /// When this round began. Answers to earlier questions do not count.

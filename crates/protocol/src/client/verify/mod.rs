@@ -35,7 +35,7 @@ use super::shared::Shared;
 use super::sole_holders::SoleHolders;
 use crate::activation_log::ActivationLog;
 use crate::limits::{LEASE, PARTITION_PERIOD};
-use crate::*;
+use crate::{Floats, Footprint, GenerateError, Message, NodeId, Request, SessionEvent, Span, Time};
 
 pub(super) struct Verifier {
     /// How many pipelines must agree. There are more only while a dispute is being settled.

@@ -15,7 +15,7 @@ use crate::config::transfer_ms;
 use crate::limits::{FIRST_PATH_SURVEY, LONGEST_PATH_PROBE, PATH_MEMORY, PATH_SURVEY_PERIOD};
 use crate::outbox::Outbox;
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{Advert, Contact, Coordinates, Message, NodeConfig, NodeId, Output, Rng, Time};
 
 /// How many adverts of a shard should carry a figure.
 const WANTED_FIGURES: f32 = 7.0;

@@ -3,6 +3,10 @@ use std::sync::Arc;
 use relay_model::{Model, ModelSpec};
 
 use super::*;
+use crate::{
+    Address, Circuit, Cost, Floats, Holding, Link, PeerConfig, ReplicaId, Rows, SessionId, Span, Spent,
+    Strategy, ToyKeys,
+};
 
 const MS: Duration = Duration::from_millis(1);
 const ROUND_TRIP: Duration = Duration::from_millis(100);

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use crate::membership::testing::Swarm;
-use crate::*;
+use crate::{GossipEntry, Holding, Message, Span, Strategy};
 
 /// Refreshes the client's table, and returns how many seconds that took.
 fn refresh(swarm: &mut Swarm, client: usize) -> f32 {

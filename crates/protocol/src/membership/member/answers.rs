@@ -6,7 +6,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::local::Local;
 use crate::membership::shard_contacts::CONTACTS_PER_SHARD;
 use crate::membership::table::Entry;
-use crate::*;
+use crate::{AdvertFilter, Message, NodeId, Scope, Span, Time};
 
 /// A redirect names the peer to ask, and one to spare.
 const REDIRECT_CONTACTS: usize = 2;

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use super::crowd_check::{ENOUGH_ANSWERS, SAMPLED, ping_all};
 use super::local::Local;
 use crate::limits::{CROWD_CHECK_REST, RECENT_RUMOUR};
-use crate::*;
+use crate::{NodeId, SourceIp, Time};
 
 /// Probes soon find fewer than this one by one.
 const CROWD: usize = 16;

@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 
 use super::local::Local;
 use crate::limits::{ANSWER_SLACK, CROWD_CHECK_REST, GOSSIP_PERIOD};
-use crate::*;
+use crate::{NodeId, Time};
 
 pub(super) const SAMPLED: usize = 6;
 /// The crowd is dismissed unless so many of those answer. More would be missed in a swarm that is busy starting.

@@ -1,15 +1,21 @@
 //! A peer's use of the DHT. It always writes its advert there. How much it reads depends on whether gossip works.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::local::Local;
-use crate::limits::*;
+use crate::limits::GOSSIP_TIMEOUT;
 use crate::membership::actions::Action;
 use crate::membership::lookups::{Lookups, read_period};
-use crate::*;
+use crate::{Advert, DhtKey, Time};
+
+/// A peer writes its advert to the DHT at least this often, so that two writes in a row may fail.
+const DHT_ANNOUNCE_PERIOD: Duration = Duration::from_secs(40);
+/// While gossip works, a peer reads one DHT key this often, to find parts of the swarm that gossip has lost.
+const DHT_CROSS_CHECK_PERIOD: Duration = Duration::from_secs(300);
 
 pub(super) struct Dht {
     next_announcement: Time,

@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::local::Local;
-use crate::limits::*;
-use crate::*;
+use crate::limits::{GOSSIP_PERIOD, GOSSIP_ROTATION_PERIOD, GOSSIP_SPREAD_TIME, GOSSIP_TIMEOUT};
+use crate::{Contact, GossipEntry, Message, NodeId, Scope, Time};
 
 const PARTNERS: usize = 3;
 /// A partner that does not answer is replaced by the nearest of this many random peers. If the peer's region has been
@@ -17,6 +17,8 @@ const PARTNERS: usize = 3;
 const REPLACEMENT_CHOICES: usize = 16;
 /// The bound on one push. Further changes travel by sync.
 const MAX_PUSHED: usize = 256;
+/// How much longer a newcomer's first sync may take than a later one.
+const FIRST_SYNC_SLACK: Duration = Duration::from_secs(2);
 
 pub(super) struct Gossip {
     /// Oldest first.

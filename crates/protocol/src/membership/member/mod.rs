@@ -47,7 +47,10 @@ use super::actions::{Action, Actions};
 use super::advert::Origin;
 use super::table::{Membership, Update};
 use crate::limits::PEER_TICK;
-use crate::*;
+use crate::{
+    Address, Advert, Circuit, Contact, DhtKey, GossipEntry, Message, NodeId, PeerConfig, PeerState, Rng,
+    Shard, SourceIp, Time,
+};
 
 /// How many holders on each side of its span a peer tells in person that it has new blocks.
 const NEIGHBOURS_TOLD: usize = 4;

@@ -13,8 +13,8 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::local::Local;
-use crate::limits::*;
-use crate::*;
+use crate::limits::{ANSWER_SLACK, SUCCESSOR_PROBE_PERIOD};
+use crate::{Contact, GossipEntry, Message, NodeId, PeerState, Time};
 
 /// How many live successors a peer watches.
 const WATCHED: usize = 2;

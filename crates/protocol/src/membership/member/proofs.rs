@@ -3,15 +3,18 @@
 //! The peer sets a [`challenge`](crate::challenge), and takes it itself. Whoever gives the same answer for a block has that block.
 //! Nobody is told an answer, so one challenge serves for the life of the process.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 
 use super::local::Local;
 use crate::challenge::CHALLENGE;
-use crate::limits::CHALLENGE_PERIOD;
-use crate::*;
+use crate::{Advert, Message, NodeId, Span, Time};
 
 /// Beyond this many, those that have proved nothing are forgotten, or else all.
 const MOST_TAKERS: usize = 256;
+/// A holder that has not proved its blocks is challenged again no sooner than this.
+const CHALLENGE_PERIOD: Duration = Duration::from_secs(4);
 
 pub(super) struct Proofs {
     stamp: u64,

@@ -10,14 +10,20 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::local::Local;
-use crate::limits::*;
+use crate::limits::{DHT_LIFETIME, GOSSIP_PERIOD, GOSSIP_SPREAD_TIME, GOSSIP_TIMEOUT};
 use crate::membership::table::Membership;
-use crate::*;
+use crate::{Contact, NodeId, Scope, Shard, Span, Time};
 
 /// A shard with less than this share of the largest size merges with its sibling, and is then far from splitting again.
 const MERGE_BELOW: f32 = 0.375;
 /// A peer follows a partner into a half that is fuller than this, or out of a shard that is less full.
 const FOLLOW_AT: f32 = 0.44;
+/// A peer visits another shard at least this often.
+const SHARD_VISIT_PERIOD: Duration = Duration::from_secs(20);
+/// The same while its own shard has too few holders of some block.
+const THIN_SHARD_VISIT_PERIOD: Duration = Duration::from_secs(5);
+/// How often it checks whether its shard should split or merge.
+const SHARD_COUNT_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) struct Resharding {
     max_size: u32,

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::local::Local;
-use crate::limits::{COORDINATES_PERIOD, UNKNOWN_ROUND_TRIP};
-use crate::*;
+use crate::limits::UNKNOWN_ROUND_TRIP;
+use crate::{Advert, Contact, Coordinates, Time};
 
 /// Enough samples to tell a handful of regions apart.
 const ENOUGH_SAMPLES: usize = 12;
@@ -17,6 +17,8 @@ const EAGER_SAMPLES: usize = 8;
 const NEAR_CHOICES: usize = 24;
 /// The advert is changed when the coordinates are off by this many ms.
 const NOTABLE_MOVE_MS: f32 = 3.0;
+/// The longest pause between two rounds of pings for network coordinates.
+const COORDINATES_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct Sampler {
     rounds: u32,

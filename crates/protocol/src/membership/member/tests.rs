@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use crate::membership::testing::{ROUND_TRIPS, Swarm};
-use crate::*;
+use crate::{Address, Coordinates, Holding, Span, Strategy};
 
 /// Peers of which every fifth is in region 1, once they have all settled.
 fn settled(strategy: Strategy, count: usize, seed: u64) -> (Swarm, Vec<usize>) {

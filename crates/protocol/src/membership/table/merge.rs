@@ -6,9 +6,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::{Entry, MAX_ENTRIES, Membership, Update};
-use crate::limits::*;
+use crate::limits::{ADVERT_LIFETIME, DHT_ADVERT_TRUST};
 use crate::membership::advert::Origin;
-use crate::*;
+use crate::{Advert, GossipEntry, NodeId, PeerState, Time};
+
+/// A peer takes another's report of a failure on trust only while it is this recent. A push reaches everyone sooner.
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// A full table that has no entry worth dropping is not searched again for this long.
+const FULL_TABLE_REST: Duration = Duration::from_secs(2);
+/// Gossip tells the age of an advert to within this.
+const ADVERT_AGE_ERROR: Duration = Duration::from_secs(10);
+/// A peer takes the successor of an advert that it has for at most this old. Gossip brings it much sooner, and the age is not signed. It
+/// is less than what the heartbeat leaves of an advert's lifetime.
+const OLDEST_NEWS: Duration = Duration::from_secs(30);
+/// A node asks at most one peer in this time whether it has come back with an older version.
+const RETURN_QUESTION_SPACING: Duration = Duration::from_millis(250);
 
 impl Membership {
     /// Merges one advert into the table. Of two adverts of one peer the higher version wins, and at the same version a

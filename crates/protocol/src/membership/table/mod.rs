@@ -15,15 +15,23 @@ use super::coordinates::Locator;
 use super::filter::Fingerprint;
 use super::shard_contacts::ShardContacts;
 use super::signatures::SignatureChecks;
-use crate::limits::*;
+use crate::limits::{
+    ADVERT_LIFETIME, ANSWER_SLACK, CUT_SPREAD, GOSSIP_ROTATION_PERIOD, GOSSIP_TIMEOUT,
+    SUCCESSOR_PROBE_PERIOD, UNKNOWN_ROUND_TRIP,
+};
 use crate::routing::holes;
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{
+    Advert, AdvertFilter, Contact, Coordinates, Footprint, GossipEntry, NodeConfig, NodeId, PeerState, Rng,
+    Shard, SourceIp, Span, Time,
+};
 
 /// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
 const MAX_ENTRIES: usize = 2048;
 /// A dial across the world and its answer take about this many times a round trip to a neighbour.
 const WAIT_PER_SHORTEST_ROUND_TRIP: u32 = 48;
+/// Whatever a peer's figures say, a dial and a membership answer are not expected to take longer.
+const LONGEST_DIAL_AND_ANSWER: Duration = Duration::from_secs(6);
 
 /// What one node knows of the peers in its shard, and of a few peers outside it.
 pub(crate) struct Membership {

@@ -7,9 +7,11 @@
 //! A peer then reports the whole crowd down, and for a while takes a new peer only in person or from the DHT. A true peer refutes that
 //! as it would any report. A client may need any holder that there is, so it only puts the crowd and later rumours last.
 
+use std::time::Duration;
+
 use super::{Entry, Membership};
-use crate::limits::{ADVERT_LIFETIME, RECENT_RUMOUR, RUMOUR_WARINESS};
-use crate::*;
+use crate::limits::{ADVERT_LIFETIME, RECENT_RUMOUR};
+use crate::{NodeId, Time};
 
 /// Probes soon find fewer invented peers than this one by one.
 const CROWD: usize = 16;
@@ -17,6 +19,8 @@ const CROWD: usize = 16;
 const ENOUGH_SILENT: u32 = 2;
 /// A node that has turned down so many rumours stays wary. Honest peers do not join so fast.
 const FLOOD: u32 = 256;
+/// For this long after it has found a crowd to be invented, a peer takes no new one from gossip alone.
+const RUMOUR_WARINESS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Rumours {

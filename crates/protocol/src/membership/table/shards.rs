@@ -1,19 +1,23 @@
 //! The table holds all of this node's shard, and *outsiders* from other shards for blocks that are short there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{Entry, Membership};
-use crate::limits::{OUTSIDER_SEARCH, SHARD_GRACE};
 use crate::membership::advert::Origin;
 use crate::membership::shard_contacts::ShardContact;
 use crate::placement::blocks_with_fewer;
-use crate::*;
+use crate::{Advert, NodeId, PeerState, Rng, Shard, Span, Time};
 
 /// A block with fewer holders is *thin*: one fault may leave it with no holder, or with no room.
 const ENOUGH_HOLDERS: u16 = 4;
+/// A peer that is down still counts towards the size of its shard for this long, so that a short cut merges no shards.
+const SHARD_GRACE: Duration = Duration::from_secs(120);
+/// How long other shards may take to name their holders.
+const OUTSIDER_SEARCH: Duration = Duration::from_secs(5);
 
 impl Membership {
     pub(in crate::membership) fn shard(&self) -> Shard {

@@ -12,7 +12,7 @@ use crate::server::kv_store::Standing;
 use crate::server::load::{StepKind, Steps};
 use crate::server::out::Out;
 use crate::time::to_ms;
-use crate::*;
+use crate::{Class, Demand, Role, Sampler, Time};
 
 /// A sampler's tokens and biases are so much smaller than a row that this many count as one.
 const SAMPLER_ITEMS_PER_ROW: usize = 16;

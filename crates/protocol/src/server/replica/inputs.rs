@@ -10,7 +10,7 @@ use crate::limits::LEASE;
 use crate::server::downlink;
 use crate::server::out::Out;
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{Class, Message, NodeId, ReplicaSpec, Rows, Source, Spent, Subscribe, Subscription, Time};
 
 impl Replica {
     pub fn source_peer(&self) -> Option<NodeId> {

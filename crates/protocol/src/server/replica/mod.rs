@@ -21,7 +21,10 @@ use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
 use crate::time::{from_ms, to_ms};
-use crate::*;
+use crate::{
+    Class, Floats, Footprint, Job, Load, Message, NodeId, Open, ReplicaId, ReplicaSpec, Role, Sampler, Slot,
+    SourceIp, Spent, Status, Time,
+};
 
 /// A step seldom comes sooner after the last than this share of the session's pace.
 const EARLIEST_STEP: f32 = 0.85;

@@ -12,7 +12,7 @@ use crate::keys::MOST_REVOKED;
 use crate::limits::LEASE;
 use crate::server::out::Out;
 use crate::time::to_ms;
-use crate::*;
+use crate::{Class, Message, NodeId, Rows, Sampler, Spent, Subscribe, Subscription, Time};
 
 /// A further reader displaces the oldest of the node that has the most.
 /// A replica feeds the next hop, its standby, the client and a few successors.
