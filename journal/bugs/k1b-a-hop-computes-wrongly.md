@@ -1,4 +1,4 @@
-# K1b. A hop of an ordinary session's route that computes wrongly changes its tokens
+# K1b. A hop that computes unverified blocks wrongly changes a session's tokens
 
 **Status:** open (answers)
 
@@ -11,11 +11,13 @@ honest swarm with other weights in that block, so it must either deliver the wro
 while every block has a live holder". A known-answer test or a replay of some rows does not help: a liar sees which rows are a session's, and one
 false row changes a token. To be sure, every row must be computed twice. That is `--verify`, at twice the cost and with two holders of every block.
 Proofs of computation would avoid the second holder, but cost the prover many times the computation itself.
+A public swarm now [verifies by default](../verify-by-default.md), which leaves the blocks that have no second holder, and sessions that are not verified.
+A stranger can still become a sole holder: by filling a hole, or by serving rightly until placement has moved the other holders elsewhere.
 
 **Test.** `one_peer_that_computes_wrongly_changes_no_token_of_an_ordinary_session` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.
 The test before it shows that the same peer changes nothing in a verified session.
 
 **Cost.** None.
 
-**Known issue.** A peer in your route that computes wrongly changes your tokens. In a public swarm anybody can be that peer: use `--verify`, or a
-private swarm.
+**Known issue.** A peer that computes unverified blocks wrongly changes your tokens. In a public swarm those are by default the blocks that have no second
+holder, and you are told of them. `--verify` refuses such a request instead. Private swarms verify only if asked.

@@ -10,6 +10,7 @@
 fastest. If they are a block's only holders, the client sees just what it would see of honest ones. Demanding different addresses only sets the price
 at a second address, and would shut out friends behind one router. Drawing the witness at random lowers the odds to the liar's share of the
 identities, which the liar chooses.
+The same goes for the default of a public swarm, which verifies in the same way.
 
 **Test.** `two_peers_that_tell_the_same_lie_change_no_token_of_a_verified_session` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.
 
