@@ -194,15 +194,13 @@ impl Verifier {
         let since = if is_starved { since } else { since.min(progress.waiting_since + LONGEST_STUCK_HOP) };
         // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
         shared.discovery.refresh(now);
-        let mut holders: Vec<_> = holders(shared, progress.expected_length())
-            .filter(|(peer, _)| !self.liars.contains_key(peer))
-            .collect();
+        let mut holders = Vec::from_iter(holders(shared, progress.expected_length()));
+        holders.retain(|(peer, _)| !self.liars.contains_key(peer));
         holders.shuffle(&mut shared.rng);
         let (blocks, shared_blocks) = (self.lead().blocks().end, self.shared_blocks());
-        let split = |holders: &[_], count, shown: &_| {
-            partition(holders.to_vec(), shown, blocks, &shared_blocks, count)
+        let suffice = |holders: &[_], count| {
+            partition(holders.to_vec(), &FxHashMap::default(), blocks, &shared_blocks, count).is_some()
         };
-        let suffice = |holders: &[_], count| split(holders, count, &FxHashMap::default()).is_some();
         if !is_starved {
             // A hop and its source are blamed together, and the swarm may be able to spare only one.
             stuck.shuffle(&mut shared.rng);
@@ -219,9 +217,7 @@ impl Verifier {
             return self.pardon(now);
         };
         // A third side is what settles a dispute, so it is not given up for one late answer.
-        if count < self.sides.len()
-            && has_just_missed(now, shared, self.sides.iter().flat_map(Side::all_peers))
-        {
+        if count < self.sides.len() && self.has_just_missed_a_peer(now, shared) {
             return;
         }
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
@@ -236,11 +232,7 @@ impl Verifier {
             }
             return;
         }
-        let anew = || split(&holders, count, &FxHashMap::default());
-        let sets = split(&holders, count, &self.shown).or_else(anew).expect("they suffice");
-        let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
-        let is_switch =
-            sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer)));
+        let (sets, is_switch) = self.share_out(&holders, count);
         // A peer that is about to move serves on meanwhile, and may yet stay.
         if (is_switch || !is_starved && stuck.is_empty()) && now - since < CHAIN_SWITCH_DELAY {
             self.starved_since = Some(since);
@@ -251,6 +243,21 @@ impl Verifier {
         }
         self.doubts.bar(now, &if is_starved { spared } else { [stuck, spared].concat() });
         self.start_anew(now, shared, progress, sets);
+    }
+
+    /// A set of `holders` for each of `count` sides, for which they must suffice, and whether some peer must change sides.
+    fn share_out(&self, holders: &[(NodeId, Span)], count: usize) -> (Vec<Vec<NodeId>>, bool) {
+        let (blocks, shared_blocks) = (self.lead().blocks().end, self.shared_blocks());
+        let split = |shown: &_| partition(holders.to_vec(), shown, blocks, &shared_blocks, count);
+        let sets = split(&self.shown).or_else(|| split(&FxHashMap::default())).expect("they suffice");
+        let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
+        let is_switch =
+            sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer)));
+        (sets, is_switch)
+    }
+
+    fn has_just_missed_a_peer(&self, now: Time, shared: &Shared) -> bool {
+        has_just_missed(now, shared, self.sides.iter().flat_map(Side::all_peers))
     }
 
     /// Going back to a liar throws away all that the honest hops have computed, and one that has just become a suspect may only be late.
