@@ -38,13 +38,15 @@ pub(super) struct Newcomer {
     pub compute: Duration,
     /// How long an answer from a stranger may take.
     pub timeout: Duration,
+    /// How long it takes to open a chain of distant peers. Until then it has not heard from all who might have room.
+    pub opening: Duration,
 }
 
 /// Why a new session should be refused now, if it should.
 pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let Newcomer { reason, waited, .. } = newcomer;
     let is_last_chance = waited >= LATEST_REFUSAL;
-    let patience = patience(newcomer.max_queue, newcomer.prefill);
+    let patience = patience(newcomer.max_queue, newcomer.prefill).max(newcomer.opening);
     let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
     let is_long = is_long_prefill(newcomer.prefill, newcomer.compute);
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
@@ -75,7 +77,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
             let is_too_late = newcomer.prefill < SHORT_PREFILL
                 && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
             // Nothing of a prompt that has no chain has been begun, however long it is.
-            (is_too_late || is_last_chance).then_some(busy)
+            (is_too_late || is_last_chance && waited >= newcomer.opening).then_some(busy)
         }
         // Adverts can make a prompt look shorter than it is. If nothing has held it up, asking again would only end the same way.
         WaitReason::Slow(_) | WaitReason::Repair(..) => {
@@ -115,6 +117,7 @@ mod tests {
             prefill: seconds(60),
             compute: seconds(60),
             timeout: seconds(1),
+            opening: seconds(2),
         };
         assert!((0..600).all(|waited| refusal(newcomer(WaitReason::Slow(BLOCKS), waited, true)).is_none()));
         assert!(refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: true }, 0, false)).is_some());
@@ -126,6 +129,15 @@ mod tests {
         assert!(
             refusal(newcomer(backlog, 28, true)).is_none() && refusal(newcomer(backlog, 28, false)).is_some()
         );
+        let distant = |waited| Newcomer { opening: seconds(36), ..newcomer(backlog, waited, false) };
+        assert!(refusal(newcomer(backlog, 14, false)).is_some());
+        assert!(
+            refusal(distant(14)).is_none() && refusal(distant(28)).is_some(),
+            "far holders have their turn"
+        );
+        let dialing = WaitReason::Repair(BLOCKS, Duration::ZERO);
+        assert!(refusal(newcomer(dialing, 28, false)).is_some());
+        assert!(refusal(Newcomer { reason: dialing, ..distant(28) }).is_none());
         let short = |is_admitted| Newcomer {
             prefill: seconds(2),
             ..newcomer(WaitReason::Repair(BLOCKS, Duration::ZERO), 26, is_admitted)

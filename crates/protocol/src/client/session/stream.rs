@@ -183,7 +183,7 @@ impl Stream {
 
     /// How long its prompt should take on idle peers, on its client's uplink, and on the way to them.
     pub fn prefill_time(&self, shared: &Shared, forecast: Forecast) -> Duration {
-        from_ms(self.prompt_work_ms(shared, forecast)).max(OPENING_ROUND_TRIPS * shared.far_round_trip)
+        from_ms(self.prompt_work_ms(shared, forecast)).max(opening_time(shared))
     }
 
     /// The same without the way.
@@ -217,6 +217,11 @@ impl Stream {
             && now - self.waiting_since > self.allowed_queue(prefill_ms) + from_ms(2.0 * prefill_ms);
         if self.delivered() > 0 || has_waited || self.has_starved { Class::Repair } else { Class::Prefill }
     }
+}
+
+/// How long it takes to get a first token from distant peers, with no work and no queue.
+pub(super) fn opening_time(shared: &Shared) -> Duration {
+    OPENING_ROUND_TRIPS * shared.far_round_trip
 }
 
 fn window(config: &NodeConfig, chains: u32) -> u32 {

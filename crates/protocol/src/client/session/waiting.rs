@@ -5,7 +5,7 @@ use std::time::Duration;
 use relay_model::PAGE_POSITIONS;
 
 use super::first_token::{self, Newcomer};
-use super::stream::Phase;
+use super::stream::{Phase, opening_time};
 use super::{Session, stall};
 use crate::client::coverage::Query;
 use crate::client::progress::WaitReason;
@@ -313,6 +313,7 @@ impl Session {
             },
             compute: from_ms(forecast.compute_ms),
             timeout: shared.typical_timeout(),
+            opening: opening_time(shared),
         }
     }
 
