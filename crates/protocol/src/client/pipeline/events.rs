@@ -235,7 +235,10 @@ impl Pipeline {
         let upstream = live_source
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
-        let watch = live_source.map(|it| SourceWatch::new(now, shared, it, replica));
+        // An earlier status may speak of an earlier source.
+        let watch = live_source
+            .filter(|_| replica.exchange.is_since_rewiring(status.serial))
+            .map(|it| SourceWatch::new(now, shared, it, replica));
         let ends = live_source.map(|it| [it.peer(), replica.peer()]);
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
@@ -275,7 +278,7 @@ impl Pipeline {
         self.watch_source(now, progress, epoch, silence, watch);
     }
 
-    /// Bridges the way from a hop's source if the hop has not heard that for too long. There is no `watch` unless the source is live.
+    /// Bridges the way from a hop's source if the hop has not heard that for too long. There is no `watch` unless the source is live and current.
     fn watch_source(
         &mut self,
         now: Time,
@@ -455,6 +458,27 @@ mod tests {
             rig.replica(2).feeder.is_bridged()
         });
         assert_eq!(is_bridged, [true, false, true]);
+    }
+
+    #[test]
+    fn nor_for_one_that_it_reported_before_it_knew_its_new_source() {
+        let is_bridged = [false, true].map(|is_current| {
+            let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, FRONT)], &[1, 2]);
+            rig.send_specs();
+            rig.aim_at(&[3]);
+            let replicas = &mut rig.pipeline.replicas;
+            replicas.set_target(vec![replicas.target[0], replicas.route[1]]);
+            replicas.switch(LENGTH, LENGTH - 1, false);
+            rig.send_specs();
+            rig.quote(3, 0);
+            rig.send_specs();
+            let latest = (1..9).find(|&serial| rig.replica(2).exchange.asked_at(serial).is_some());
+            let serial = if is_current { latest.unwrap() } else { 1 };
+            let status = Status { source_silent_ms: 20_000, ..rig.status(2, serial, 0, 0) };
+            rig.tell(at(20), 2, status);
+            rig.replica(2).feeder.is_bridged()
+        });
+        assert_eq!(is_bridged, [false, true]);
     }
 
     #[test]

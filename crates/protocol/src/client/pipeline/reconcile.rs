@@ -601,6 +601,22 @@ mod tests {
     }
 
     #[test]
+    fn a_migration_ends_although_each_answer_comes_after_the_next_poll_has_left() {
+        let mut rig = Rig::new([holder(1, ALL), holder(2, ALL)], &[1]);
+        rig.aim_at(&[2]);
+        for (serial, class) in (1..).zip([Class::Background, Class::Repair, Class::Repair]) {
+            rig.pipeline.target_class = class;
+            rig.replica(2).exchange.ask_again();
+            rig.send_specs();
+            assert!(rig.replica(2).exchange.asked_at(serial).is_some());
+            if serial > 1 {
+                rig.answer(2, serial - 1, LENGTH, 0);
+            }
+            assert_eq!(rig.pipeline.is_target_ready(Time::ZERO, &rig.shared, LENGTH), serial == 3);
+        }
+    }
+
+    #[test]
     fn a_repair_does_not_turn_back_to_a_source_as_soon_as_that_has_nothing_to_quote_for() {
         let mut slow = holder(4, FRONT);
         slow.load.cost.position_ms = 1.0;

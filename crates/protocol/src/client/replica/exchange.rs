@@ -14,6 +14,10 @@ pub(in crate::client) struct Exchange {
     is_due: bool,
     /// It has been told to leave a source, and has not answered since.
     is_leaving_source: bool,
+    /// The serial of the first spec with the present wiring.
+    rewired_by: u32,
+    /// The serial that the last status named.
+    heard: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,6 +83,11 @@ impl Exchange {
         self.unanswered().filter(|sent| sent.serial == serial).map(|sent| sent.at)
     }
 
+    /// Whether the spec with this `serial` had the present wiring.
+    pub fn is_since_rewiring(&self, serial: u32) -> bool {
+        (self.rewired_by..self.next_serial()).contains(&serial)
+    }
+
     pub(super) fn last(&self) -> Option<Sent> {
         self.unanswered().or(self.answered())
     }
@@ -87,8 +96,13 @@ impl Exchange {
         if let State::Asked(sent) = self.state { Some(sent) } else { None }
     }
 
-    pub(super) fn answered(&self) -> Option<Sent> {
+    fn answered(&self) -> Option<Sent> {
         if let State::Answered(sent) = self.state { Some(sent) } else { None }
+    }
+
+    /// The latest spec, if the peer has shown that it follows its wiring. A far peer's answers may all be stale when they come.
+    pub(super) fn obeyed(&self) -> Option<Sent> {
+        self.last().filter(|_| self.is_since_rewiring(self.heard))
     }
 
     pub(super) fn is_out_of_repeats(&self) -> bool {
@@ -113,6 +127,9 @@ impl Exchange {
         self.repeats += u32::from(was_overdue);
         let old_source = self.last().and_then(|last| last.wiring.source);
         self.is_leaving_source |= old_source.is_some() && old_source != sent.wiring.source;
+        if self.last().is_none_or(|last| last.wiring != sent.wiring) {
+            self.rewired_by = sent.serial;
+        }
         (self.state, self.is_due) = (State::Asked(sent), false);
     }
 
@@ -127,7 +144,7 @@ impl Exchange {
         if reply == Reply::Answer {
             (self.state, self.is_leaving_source) = (State::Answered(sent), false);
         }
-        self.repeats = 0;
+        (self.heard, self.repeats) = (serial, 0);
         Some((reply, sent))
     }
 }

@@ -216,7 +216,7 @@ impl Replica {
 
     /// Whether it has been told to keep up step by step, and has said that it does.
     pub fn is_in_step(&self) -> bool {
-        self.exchange.answered().is_some_and(|sent| {
+        self.exchange.obeyed().is_some_and(|sent| {
             sent.wiring.role == Role::Active
                 && sent.wiring.class != Class::Background
                 && self.computed + DECODE_ROWS >= sent.length
