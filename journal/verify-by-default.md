@@ -14,6 +14,9 @@ A fallback is only as safe as this count, since a liar that is left alone is unc
 | every advert in the client's table | the table follows one peer's syncs. That peer can leave an advert out, and ages are not signed |
 | **a census that remembers**, and asks the DHT and other peers first | chosen |
 
+At first a peer's word that it was loading took it out too. A check with real processes killed two honest holders of three and started them again, and the liar was trusted
+while they loaded. So a peer that has been seen to serve a block now counts while it loads that block.
+
 A peer leaves the census on its own signed word, or once it is out of the table and has not answered for an advert's lifetime, 240 s. So a session survives
 while every block has a live holder, but not always within 10 s. When one of two holders left, the pause was 67 to 82 ms. When it crashed, it was 241 s, within
 the stall time-out of 600 s, and new requests are refused meanwhile. A crash and a silence look the same, and we would rather be late than unchecked.

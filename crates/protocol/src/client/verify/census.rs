@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::client::shared::Shared;
 use crate::limits::{ADVERT_LIFETIME, DHT_ADVERT_TRUST, EXPIRY_PERIOD, ORIENTATION};
-use crate::{Advert, Footprint, NodeId, PeerState, Time};
+use crate::{Advert, Footprint, NodeId, PeerState, Span, Time};
 
 /// Beyond this many peers that have left the table, those are forgotten first that have never answered.
 const MOST_MISSING: usize = 2048;
@@ -28,6 +28,8 @@ pub(in crate::client) struct Census {
 
 struct Counted {
     advert: Arc<Advert>,
+    /// The blocks for which it counts.
+    held: Span,
     /// When the table last agreed with that advert.
     listed: Time,
     /// When the peer last issued an advert or answered.
@@ -56,7 +58,7 @@ impl Census {
 
     /// The advert by which a peer counts as a holder, if it does.
     pub fn holder(&self, peer: NodeId) -> Option<&Advert> {
-        self.peers.get(&peer).map(|it| &*it.advert).filter(|it| it.state == PeerState::Serving)
+        self.peers.get(&peer).filter(|it| !it.held.is_empty()).map(|it| &*it.advert)
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -67,8 +69,13 @@ impl Census {
         let membership = shared.discovery.membership();
         for entry in membership.entries() {
             let (advert, id) = (&entry.advert, entry.advert.contact.id);
-            let new =
-                || Counted { advert: advert.clone(), listed: now, alive: entry.issued, has_answered: false };
+            let new = || Counted {
+                advert: advert.clone(),
+                held: Span::EMPTY,
+                listed: now,
+                alive: entry.issued,
+                has_answered: false,
+            };
             let known = self.peers.entry(id).or_insert_with(new);
             // A table that has lost a peer would take an old advert of it, or a forged one.
             if advert.has_same_role(&known.advert)
@@ -78,6 +85,13 @@ impl Census {
                 if advert.version > known.advert.version || !advert.has_same_role(&known.advert) {
                     known.advert = advert.clone();
                 }
+                known.held = match known.advert.state {
+                    PeerState::Serving => known.advert.span,
+                    // It has restarted, which a stranger may have brought about, and may have yet to choose its blocks again.
+                    PeerState::Loading if known.advert.span.is_empty() => known.held,
+                    PeerState::Loading => known.held.intersect(known.advert.span),
+                    PeerState::Draining | PeerState::Gone => Span::EMPTY,
+                };
                 (known.listed, known.alive) = (now, known.alive.max(entry.issued));
             }
         }
@@ -96,8 +110,7 @@ impl Census {
             if known.listed == now {
                 return true;
             }
-            let is_missed = known.advert.state == PeerState::Serving
-                && listed[known.advert.span.indices()].iter().any(|&it| it != Holders::Several);
+            let is_missed = listed[known.held.indices()].iter().any(|&it| it != Holders::Several);
             if now - known.alive >= ADVERT_LIFETIME && (!is_missed || shared.detector.is_suspect(id)) {
                 return false;
             }
@@ -140,8 +153,8 @@ pub(super) fn cross_check(now: Time, shared: &mut Shared, since: Time) -> bool {
 
 fn count<'a>(shared: &Shared, peers: impl Iterator<Item = &'a Counted>) -> Vec<Holders> {
     let mut holders = vec![Holders::None; shared.config.model.blocks.into()];
-    for advert in peers.map(|it| &it.advert).filter(|it| it.state == PeerState::Serving) {
-        for block in &mut holders[advert.span.indices()] {
+    for Counted { advert, held, .. } in peers {
+        for block in &mut holders[held.indices()] {
             *block = if *block == Holders::None { Holders::One(advert.contact.id) } else { Holders::Several };
         }
     }
@@ -151,7 +164,7 @@ fn count<'a>(shared: &Shared, peers: impl Iterator<Item = &'a Counted>) -> Vec<H
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::client::testing::{ALL, at, holder, id};
+    use crate::client::testing::{ALL, FRONT, at, holder, id};
     use crate::{GossipEntry, Message, ToyKeys};
 
     /// Has peer 2 answer a sync, so many seconds in.
@@ -162,6 +175,19 @@ mod tests {
         let reply = Message::SyncReply { depth: 0, is_complete: true, entries };
         shared.discovery.handle_message(at(1000 * seconds), id(2), reply);
         recount(at(1000 * seconds), shared);
+    }
+
+    #[test]
+    fn a_holder_that_restarts_counts_while_it_loads_the_same_blocks_and_a_newcomer_does_not() {
+        let sole = [true, false].map(|has_served| {
+            let mut shared = Shared::knowing(has_served.then(|| Advert { version: 1000, ..holder(1, ALL) }));
+            sync(&mut shared, 1, []);
+            let mut loading = Advert { version: 3000, state: PeerState::Loading, ..holder(1, FRONT) };
+            loading.sign(&ToyKeys(id(1)));
+            sync(&mut shared, 3, [loading]);
+            [FRONT.start, FRONT.end].map(|block| shared.census.sole_holder(block).is_some())
+        });
+        assert_eq!(sole, [[false, true], [true, true]]);
     }
 
     #[test]
