@@ -91,6 +91,7 @@ Read these first, in this order.
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
+| [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
 

@@ -40,7 +40,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 293
+## Fixed: 297
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
@@ -97,6 +97,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
+- [The Python client returned something other than what was asked](client-requests-not-obeyed.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
 - [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
@@ -117,6 +118,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Any two equal lines in `swarm.key.model` gave a founder another key](commands-note-of-two-equal-lines.md)
 - [A former founder who had joined another's swarm was given her old swarm's invitation](commands-old-key-for-another-s-swarm.md)
 - [A client of a public swarm failed if the node that it joined by went just after its greeting](commands-public-founder-goes-after-her-greeting.md)
+- [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
@@ -155,9 +157,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A known key was dropped in silence if it had another form, or if its neighbour said something else](gateway-known-keys-in-another-form.md)
 - [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
+- [On a gateway without keys, one caller could keep all others from storing responses](gateway-one-caller-fills-the-store.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
 - [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
+- [Ten times the turns of a stored conversation took 94 times the disk](gateway-stored-responses-grow-with-the-square.md)
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
