@@ -33,7 +33,7 @@ pub struct Model {
     pub(crate) origin: Origin,
     /// Each is loaded when it is first needed, so a peer in the middle of the chain has neither.
     embedding: OnceLock<Embedding>,
-    ends: OnceLock<Box<(Head, Text)>>,
+    ends: OnceLock<Box<(Head, Text, ModelInfo)>>,
     pub(crate) offload: OnceLock<Offload>,
 }
 
@@ -93,9 +93,10 @@ impl Model {
         Ok(self)
     }
 
-    /// The model's identity and outer shape.
+    /// The model's identity and outer shape. The end tokens that only its tokenizer names are among them once the
+    /// [ends are loaded](Self::load_ends), as they are before any session.
     pub fn info(&self) -> &ModelInfo {
-        &self.info
+        self.ends.get().map_or(&self.info, |ends| &ends.2)
     }
 
     /// Its files, unless its weights come from a seed.
@@ -111,7 +112,7 @@ impl Model {
     pub fn load_ends(&self) -> Result<(), ModelError> {
         let (Some(config), None) = (self.config(), self.ends.get()) else { return Ok(()) };
         let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
-        let ends = match self.checkpoint() {
+        let (head, text) = match self.checkpoint() {
             None => (Head::load(config, self.kernels, &Seeded::ends(config), tied), Text::default()),
             Some(checkpoint) => {
                 let build = |weights: &PartWeights<'_>| {
@@ -127,7 +128,8 @@ impl Model {
                 (head, text)
             }
         };
-        let _ = self.ends.set(Box::new(ends));
+        let info = ModelInfo { end_tokens: text.end_tokens(&self.info.end_tokens), ..self.info.clone() };
+        let _ = self.ends.set(Box::new((head, text, info)));
         Ok(())
     }
 
@@ -330,15 +332,15 @@ impl Model {
 
     /// `None` for `hashed`.
     fn head(&self) -> Option<&Head> {
-        self.ends().map(|(head, _)| head)
+        self.ends().map(|(head, ..)| head)
     }
 
     pub(crate) fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
-        self.ends().map_or(&BYTES, |(_, text)| text)
+        self.ends().map_or(&BYTES, |(_, text, _)| text)
     }
 
-    fn ends(&self) -> Option<&(Head, Text)> {
+    fn ends(&self) -> Option<&(Head, Text, ModelInfo)> {
         self.load_ends().expect("`load_ends` comes first, where it may fail");
         self.ends.get().map(Box::as_ref)
     }

@@ -12,6 +12,31 @@ const LONGEST_TEMPLATE: usize = 1 << 20;
 /// Real models have a handful, and a template's text is searched for each.
 const MOST_END_TOKENS: usize = 64;
 
+/// Chat models end their turn with one of these, which their files often fail to say. The list is part of a GGUF
+/// file's identity, so further ones go into the next.
+pub const TURN_ENDS: [&str; 8] = [
+    "<|eot_id|>",
+    "<|eom_id|>",
+    "<|im_end|>",
+    "<|end_of_text|>",
+    "<|endoftext|>",
+    "<|return|>",
+    "<|call|>",
+    "<end_of_turn>",
+];
+const MORE_TURN_ENDS: [&str; 8] = [
+    "</s>",
+    "<|eot|>",
+    "<|eom|>",
+    "<|end_of_turn|>",
+    "<|EOT|>",
+    "<｜end▁of▁sentence｜>",
+    "<|observation|>",
+    "<|user|>",
+];
+/// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
+const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];
+
 /// How a checkpoint handles text, in Hugging Face's terms.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TextSettings {
@@ -107,6 +132,28 @@ impl Text {
             tokens = self.tokens(rest, false, most)?;
         }
         Ok([opening, tokens].concat())
+    }
+
+    /// The ids that a manifest has `listed`, the tokenizer's own end token, and the usual ends of a turn that the template writes.
+    pub fn end_tokens(&self, listed: &[u32]) -> Vec<u32> {
+        let Some((_, Vocabulary { spellings, .. })) = &self.tokenizer else { return listed.into() };
+        let template = self.settings.chat_template.as_deref().unwrap_or_default();
+        let is_meant =
+            |name: &str| AMBIGUOUS_ENDS.iter().all(|&(end, sign)| end != name || template.contains(sign));
+        let written =
+            TURN_ENDS.iter().chain(&MORE_TURN_ENDS).filter(|&name| template.contains(name) && is_meant(name));
+        // An ordinary token may have the same spelling as a control token.
+        let find = |name: &str| {
+            let alike =
+                (0..).zip(spellings).filter(|(_, it)| !name.is_empty() && *it.bytes == *name.as_bytes());
+            alike.max_by_key(|(id, it)| (listed.binary_search(id).is_ok(), it.is_control))
+        };
+        let written = written.filter_map(|name| find(name)).filter(|(_, it)| it.is_control);
+        let mut ends = listed.to_vec();
+        ends.extend(written.chain(find(&self.settings.eos_token)).map(|(id, _)| id));
+        ends.sort_unstable();
+        ends.dedup();
+        ends
     }
 
     pub fn chat_template(&self, end_tokens: &[u32]) -> ChatTemplate {

@@ -3,7 +3,7 @@
 use super::gguf_tokenizer_keys;
 use super::pre_tokenizers::{PreTokenizer, byte_level};
 use crate::recommended;
-use crate::text::{TextSettings, either_template};
+use crate::text::{TURN_ENDS, TextSettings, either_template};
 use crate::tokenizer::between;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -18,18 +18,6 @@ const USER_DEFINED: i64 = 4;
 /// a million merges, and its cuts have some tens of megabytes.
 const MOST_CUT_BYTES: u64 = 150_000_000;
 const MOST_MERGES: usize = 1_500_000;
-
-/// Chat models end their turn with one of these, which their files often fail to say.
-const TURN_ENDS: [&str; 8] = [
-    "<|eot_id|>",
-    "<|eom_id|>",
-    "<|im_end|>",
-    "<|end_of_text|>",
-    "<|endoftext|>",
-    "<|return|>",
-    "<|call|>",
-    "<end_of_turn>",
-];
 
 pub struct Vocabulary<'a> {
     metadata: &'a Value,

@@ -356,3 +356,32 @@ fn a_long_run_of_spaces_is_cut_alike_after_an_added_space_and_by_any_branch_of_a
         assert!(tokens == [vec![first, 4], vec![2; 500_049], vec![1, 3]].concat(), "{steps}");
     }
 }
+
+#[test]
+fn an_end_token_counts_wherever_a_folder_names_it() {
+    let added = [
+        added_token(2, "<|im_end|>", true),
+        added_token(3, "<|eot_id|>", true),
+        added_token(4, "<stop>", false),
+    ];
+    let model = json!({"type": "BPE", "vocab": {"a": 0, "$": 1}, "merges": []});
+    for (file, settings, end) in [
+        ("tokenizer_config.json", json!({"eos_token": "<|im_end|>"}), 2),
+        ("tokenizer_config.json", json!({"eos_token": {"__type": "AddedToken", "content": "<stop>"}}), 4),
+        ("tokenizer_config.json", json!({"eos_token": "$"}), 1),
+        (
+            "tokenizer_config.json",
+            json!({"eos_token": "<new>", "added_tokens_decoder": {"5": {"content": "<new>"}}}),
+            5,
+        ),
+        ("special_tokens_map.json", json!({"eos_token": {"content": "<|im_end|>"}}), 2),
+        ("tokenizer_config.json", json!({"chat_template": "{{ messages[0].content }}<|eot_id|>"}), 3),
+    ] {
+        let model = folder_with(&[
+            ("tokenizer.json", json!({"model": model, "added_tokens": added})),
+            ("generation_config.json", json!({"eos_token_id": 0})),
+            (file, settings.clone()),
+        ]);
+        assert_eq!(model.info().end_tokens, [0, end], "{settings}");
+    }
+}
