@@ -54,8 +54,8 @@ def test_settings_do_not_stop_a_request_that_generates_nothing(gateway):
 
 
 def test_an_answer_that_slips_through_its_grammar_is_an_error_and_never_finished(talker):
-    # The grammar compiler overlooks `prefixItems` beside `additionalItems`.
-    schema = {"type": "array", "prefixItems": [{"const": 1}], "additionalItems": False, "items": {"const": 2}, "minItems": 1, "maxItems": 1}
+    # The grammar compiler overlooks `prefixItems` beside `additionalItems`. With `enum`, the array is left to it.
+    schema = {"type": "array", "prefixItems": [{"const": 1}], "additionalItems": False, "items": {"const": 2}, "minItems": 1, "maxItems": 1, "enum": [[1], [2]]}
     for echo in [False, True]:
         response = talker.post(prompt="né", response_format=form(schema), echo=echo)
         assert refusal(response) == (400, "schema_not_followed", "response_format")

@@ -16,6 +16,9 @@ pub(crate) struct CallFormat {
     pub between: Option<String>,
     pub close: String,
     pub support: Support,
+    /// What the model's own calls begin with, if we could not learn the rest of them. It then stands for our marker too, so that a
+    /// model which falls back on its training is led into a call that we can read.
+    pub own_marker: Option<String>,
 }
 
 /// Each argument is written as `open KEY (before_string | before_json) VALUE close`.
@@ -48,6 +51,7 @@ impl CallFormat {
             between: Some(format!("{close}\n{open}")),
             close: close.into(),
             support: Support::None,
+            own_marker: None,
         }
     }
 
@@ -61,10 +65,27 @@ impl CallFormat {
             .filter(|marker| !marker.is_empty())
     }
 
+    /// The [`marker`](Self::marker), and the model's own.
+    pub fn markers(&self) -> Vec<&str> {
+        self.marker().into_iter().chain(self.own_marker.as_deref()).collect()
+    }
+
+    /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.
+    pub fn name_ends(&self) -> Vec<&str> {
+        match &self.tags {
+            Some(tags) if self.middle.is_empty() => {
+                [&tags.open, &self.close].into_iter().chain(&self.between).map(String::as_str).collect()
+            }
+            _ => vec![&self.middle],
+        }
+    }
+
     /// What may stand before the first name. Llama 3 often gives a bare call the `type` that its tool was listed with.
     pub fn openings(&self) -> Vec<String> {
         let typed = self.open.strip_prefix('{').map(|rest| format!("{{\"type\": \"function\", {rest}"));
-        [self.open.clone()].into_iter().chain(typed).collect()
+        let own =
+            self.marker().zip(self.own_marker.as_ref()).map(|(ours, own)| self.open.replacen(ours, own, 1));
+        [self.open.clone()].into_iter().chain(typed).chain(own).collect()
     }
 
     /// Whether `text` is part of what stands around names and arguments.
@@ -73,6 +94,7 @@ impl CallFormat {
         [&self.open, &self.middle, &self.close]
             .into_iter()
             .chain(&self.between)
+            .chain(&self.own_marker)
             .chain(tags)
             .any(|part| part.contains(text))
     }

@@ -140,7 +140,7 @@ impl Chat {
     fn call_format(&self, template: &ChatTemplate, thoughts: ThoughtFormat) -> Option<CallFormat> {
         let has_tools = !self.tools.is_empty() || self.messages.iter().any(|it| !it.tool_calls.is_empty());
         (has_tools && thoughts != ThoughtFormat::Harmony)
-            .then(|| probe::call_format(template).unwrap_or_else(CallFormat::generic))
+            .then(|| probe::call_format(template).unwrap_or_else(|| probe::taught_format(template)))
     }
 }
 

@@ -21,10 +21,27 @@ const LONGEST_TEXT: usize = 64 << 10;
 
 /// `None` unless the template writes a call as a name, and then JSON or a pair of tags for each argument.
 pub(super) fn call_format(template: &ChatTemplate) -> Option<CallFormat> {
+    let ends_name =
+        |text: &&str| text.starts_with(|letter: char| !letter.is_alphanumeric() && !"_-.:/".contains(letter));
+    let has_name_ends = |format: &CallFormat| format.name_ends().iter().all(ends_name);
+    probes(template).find_map(|probe| {
+        let with_json = probe.format(ARGUMENTS, split_at_arguments).filter(has_name_ends);
+        with_json.or_else(|| probe.format_with_tags().filter(has_name_ends))
+    })
+}
+
+/// The format for a model whose own could not be learnt.
+pub(super) fn taught_format(template: &ChatTemplate) -> CallFormat {
+    let generic = CallFormat::generic();
+    let own_marker = probes(template).find_map(|probe| probe.marker());
+    CallFormat { own_marker: own_marker.filter(|own| generic.marker() != Some(own)), ..generic }
+}
+
+fn probes(template: &ChatTemplate) -> impl Iterator<Item = Probe<'_>> {
     let shapes = [(false, false), (true, false), (false, true), (true, true)];
-    shapes.into_iter().find_map(|(has_string_arguments, has_null_content)| {
-        let probe = Probe { template, shape: CallShape { has_string_arguments, has_null_content } };
-        probe.format(ARGUMENTS, split_at_arguments).or_else(|| probe.format_with_tags())
+    shapes.into_iter().map(move |(has_string_arguments, has_null_content)| Probe {
+        template,
+        shape: CallShape { has_string_arguments, has_null_content },
     })
 }
 
@@ -41,10 +58,7 @@ impl Probe<'_> {
         let start = common_prefix(before_answer, &called);
         let (open, rest) = called[start..].split_once(NAMES[0])?;
         let (middle, tail) = split(rest)?;
-        let open = match ThoughtFormat::of_template(self.template) {
-            ThoughtFormat::Tags(tags) => open.rsplit(tags.close()).next()?,
-            _ => open,
-        };
+        let open = self.after_thoughts(open);
 
         let twice = self.render("", &[arguments; 2]);
         let around_second = twice
@@ -59,10 +73,9 @@ impl Probe<'_> {
             self.turn_ends(between).next().is_none() && !between.is_empty() && !close.starts_with(between)
         });
 
-        // A name must have an end, and the model cannot be made to repeat it or the question. Some templates take an
+        // The model cannot be made to repeat a name or the question. Some templates take an
         // empty content for a turn of its own.
         let is_usable = !open.trim().is_empty()
-            && middle.starts_with(|letter: char| !letter.is_alphanumeric() && !"_-.:/".contains(letter))
             && [open, middle, close].iter().all(|part| !part.contains("zq_"))
             && self.turn_ends(tail).count() <= self.turn_ends(after_answer).count().max(1);
         let support = if called.contains(DESCRIPTION) { Support::Full } else { Support::History };
@@ -73,6 +86,7 @@ impl Probe<'_> {
             between: between.map(Into::into),
             close: close.into(),
             support: support(self.shape),
+            own_marker: None,
         })
     }
 
@@ -97,6 +111,28 @@ impl Probe<'_> {
             tags: Some(ArgumentTags { open, before_string, before_json, close }),
             ..format
         })
+    }
+
+    /// The tag or the fence with which a call begins, and which an answer does not have.
+    fn marker(&self) -> Option<String> {
+        let called = self.render("", &[ARGUMENTS])?;
+        let (before_value, answered) = (called.split_once("zq_value")?.0, self.render(ANSWER, &[])?);
+        let start = common_prefix(answered.split_once(ANSWER)?.0, before_value);
+        let open = self.after_thoughts(&before_value[start..]).trim_start();
+        let (_, end) =
+            [("<", '>'), ("[", ']'), ("```tool", '\n')].into_iter().find(|(it, _)| open.starts_with(it))?;
+        let marker = open.split_inclusive(end).next()?.split("zq_").next()?.trim_end();
+        // A bare bracket begins ordinary text too.
+        let is_telling =
+            marker.contains(char::is_alphabetic) && !marker.contains('{') && !answered.contains(marker);
+        is_telling.then(|| marker.into())
+    }
+
+    fn after_thoughts<'t>(&self, text: &'t str) -> &'t str {
+        match ThoughtFormat::of_template(self.template) {
+            ThoughtFormat::Tags(tags) => text.rsplit(tags.close()).next().unwrap_or(text),
+            _ => text,
+        }
     }
 
     /// Where `text` has tokens that end a turn.

@@ -1,6 +1,10 @@
 //! What all writers of rules need: literals, and a way to refuse.
 
-use serde_json::json;
+use serde_json::{Value, json};
+
+/// Patterns. Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
+pub const ITEM_SEPARATOR: &str = ", ?";
+pub const KEY_SEPARATOR: &str = ": ?";
 
 /// A constraint cannot be compiled, or cannot be followed any further.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +18,15 @@ pub struct GrammarError {
 
 pub fn error(field: &'static str, problem: impl ToString) -> GrammarError {
     GrammarError { field, problem: problem.to_string() }
+}
+
+/// The library's own rule for JSON that follows `schema`. Unless `is_strict`, keywords that it cannot enforce are skipped.
+pub fn library_json(mut schema: Value, is_strict: bool) -> String {
+    schema["x-guidance"] = json!({
+        "whitespace_flexible": false, "item_separator": ITEM_SEPARATOR, "key_separator": KEY_SEPARATOR,
+        "lenient": !is_strict,
+    });
+    format!("%json {schema}")
 }
 
 /// Lark for any one of `texts`.

@@ -3,8 +3,10 @@
 //! The `llguidance` crate compiles a grammar and computes the mask of allowed tokens. The mask is a function of the
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
+mod any_order;
 mod lark;
 mod matchers;
+mod objects;
 mod pool;
 mod schema_limits;
 mod tagged;
@@ -64,6 +66,14 @@ struct Compilation<'a> {
     tenant: Tenant,
 }
 
+/// What JSON is written for.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Arguments,
+    /// Its required keys keep the schema's order, in which callers put reasons before conclusions. None is lost by that.
+    Answer,
+}
+
 impl GrammarCompiler {
     /// Costs nothing until it is used.
     pub fn new(model: Arc<Model>) -> GrammarCompiler {
@@ -110,9 +120,10 @@ impl Compilation<'_> {
         let end_tokens = self.compiler.model.info().end_tokens.clone();
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
-            ResponseFormat::Json(schema) => {
-                Some(self.json_rule(schema, true).map_err(|problem| error("response_format", problem))?)
-            }
+            ResponseFormat::Json(schema) => Some(
+                self.json_rule(schema, true, Purpose::Answer)
+                    .map_err(|problem| error("response_format", problem))?,
+            ),
         };
         // A model with no end token could never say that it has made its last call.
         let may_repeat = chat.parallel_tool_calls
@@ -141,9 +152,9 @@ impl Compilation<'_> {
         let define = |rigour| {
             // The limits hold for the schema as a whole, though its parameters are compiled one by one.
             if rigour != Rigour::Names {
-                self.json_rule(&tool.parameters, tool.strict)?;
+                self.json_rule(&tool.parameters, tool.strict, Purpose::Arguments)?;
             }
-            let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict);
+            let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict, Purpose::Arguments);
             let rules = TaggedRules { tags, schema: &tool.parameters, rigour, json_rule }.define(name)?;
             self.tenant.compile(None, &format!("start: {name}\n{rules}{}", turn::TEXT)).map(|()| rules)
         };
@@ -164,28 +175,28 @@ impl Compilation<'_> {
         if schema.get("properties").is_some() && !says_more.contains(&true) {
             schema["additionalProperties"] = false.into();
         }
-        self.json_rule(&schema, tool.strict)
+        self.json_rule(&schema, tool.strict, Purpose::Arguments)
             .or_else(|problem| {
-                if tool.strict { Err(problem) } else { self.json_rule(&json!({"type": "object"}), true) }
+                if tool.strict {
+                    Err(problem)
+                } else {
+                    self.json_rule(&json!({"type": "object"}), true, Purpose::Arguments)
+                }
             })
             .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
     }
 
     /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
-    fn json_rule(&self, schema: &Value, is_strict: bool) -> Result<String, String> {
+    fn json_rule(&self, schema: &Value, is_strict: bool, purpose: Purpose) -> Result<String, String> {
         let mut schema = schema.clone();
         schema_limits::check_written(&mut schema)
             .and_then(|()| schema_limits::check(&schema, is_strict))
             .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
-        // Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
-        schema["x-guidance"] = json!({
-            "whitespace_flexible": false, "item_separator": ", ?", "key_separator": ": ?", "lenient": !is_strict,
-        });
-        let rule = format!("%json {schema}");
-        match self.tenant.compile(None, &format!("start: {rule}")) {
-            Ok(()) => Ok(rule),
-            Err(problem) => Err(format!("the schema cannot be enforced: {problem}")),
-        }
+        let compiled = |rule: String| self.tenant.compile(None, &format!("start: {rule}")).map(|()| rule);
+        let in_order = compiled(lark::library_json(schema.clone(), is_strict))
+            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
+        let in_any_order = objects::rule(&schema, is_strict, purpose == Purpose::Answer);
+        Ok(in_any_order.and_then(|rule| compiled(rule).ok()).unwrap_or(in_order))
     }
 }
 

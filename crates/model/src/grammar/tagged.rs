@@ -1,12 +1,13 @@
 //! The rules for a call's arguments, where each is written in tags and a string has no quotes.
 
+use super::any_order::Members;
 use super::lark::{any_of, literal};
+use super::objects::{DEFINITIONS, is_definition, references};
 use crate::chat::ArgumentTags;
 use crate::chat::parameter::{Parameter, ValueKind, keywords, listed_values, types};
 use serde_json::{Value, json};
 use std::collections::HashSet;
 
-const DEFINITIONS: [&str; 2] = ["$defs", "definitions"];
 /// Each parameter that refers to definitions is compiled with its own copy of them, so this bounds that work.
 const MOST_COPIES: usize = 16;
 
@@ -44,7 +45,7 @@ impl TaggedRules<'_> {
         if properties.is_null() && self.schema["additionalProperties"] != false {
             return self.any_arguments(name);
         }
-        let (mut body, mut rules, mut copies) = (String::new(), String::new(), 0);
+        let (mut members, mut rules, mut copies) = (Members::default(), String::new(), 0);
         for (index, key) in properties.as_object().into_iter().flat_map(|fields| fields.keys()).enumerate() {
             let parameter = Parameter::named(key, self.schema).expect("it is listed");
             let rule = format!("{name}_{index}");
@@ -58,10 +59,10 @@ impl TaggedRules<'_> {
                 ValueKind::Text | ValueKind::TextOrNull => self.text_value(&rule, &parameter.choices)?,
             };
             let open = literal(&format!("{}{key}", self.tags.open));
-            body += &format!(" ({open} {rule}){}", if required.contains(key.as_str()) { "" } else { "?" });
+            members.add(format!("{open} {rule}"), required.contains(key.as_str()));
             rules += &value;
         }
-        Ok(format!("{name}:{body}\n{rules}"))
+        Ok(members.define(name) + &rules)
     }
 
     /// For a schema that lists no parameters.
@@ -85,9 +86,7 @@ impl TaggedRules<'_> {
         if !targets.is_empty() {
             *copies += 1;
             DEFINITIONS.iter().for_each(|&key| references(&self.schema[key], &mut targets));
-            let is_definition =
-                |target: &String| DEFINITIONS.iter().any(|key| target.starts_with(&format!("#/{key}/")));
-            if *copies > MOST_COPIES || !targets.iter().all(is_definition) {
+            if *copies > MOST_COPIES || !targets.iter().all(|target| is_definition(target)) {
                 self.refuse("these uses of `$ref`")?;
                 schema = json!({});
             } else {
@@ -177,15 +176,5 @@ impl TaggedRules<'_> {
             }
             Rigour::Lax | Rigour::Names => Ok(()),
         }
-    }
-}
-
-/// Collects what each `$ref` in `json` points to.
-fn references(json: &Value, targets: &mut Vec<String>) {
-    targets.extend(json["$ref"].as_str().map(Into::into));
-    match json {
-        Value::Object(fields) => fields.values().for_each(|field| references(field, targets)),
-        Value::Array(items) => items.iter().for_each(|item| references(item, targets)),
-        _ => {}
     }
 }

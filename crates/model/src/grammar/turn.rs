@@ -55,7 +55,7 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
             return Err(error("response_format", problem));
         }
         (None, Some(marker)) => {
-            let (marker, rest) = (literal(marker), literal(&calls.open[marker.len()..]));
+            let (marker, rest) = (any_of(&calls.markers()), literal(&calls.open[marker.len()..]));
             format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
         }
         (None, None) => {

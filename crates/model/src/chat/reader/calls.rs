@@ -40,7 +40,7 @@ impl CallReader {
         let next = match &mut self.state {
             State::Opening => unread.skip(&calls.openings()).map(|_| State::Name),
             State::Name => {
-                (self.tool, self.has_arguments) = (unread.take_whole(&[&calls.middle])?, false);
+                (self.tool, self.has_arguments) = (unread.take_whole(&calls.name_ends())?, false);
                 unread.skip(&[&calls.middle]);
                 parts.calls.push(CallPiece::Begin(self.tool.clone()));
                 Some(if calls.tags.is_some() {

@@ -69,10 +69,10 @@ impl InlineReader {
     fn after_text(format: &AnswerFormat, unread: &mut Unread, text: &mut String) -> Option<InlineReader> {
         let Some(calls) = &format.calls else { return Some(Self::OnlyText) };
         let is_call = match calls.marker() {
-            Some(marker) if format.has_free_text => {
-                unread.move_until_blank_and(&[marker], text).map(|()| true)?
+            Some(_) if format.has_free_text => {
+                unread.move_until_blank_and(&calls.markers(), text).map(|()| true)?
             }
-            Some(marker) => unread.is_at(&[marker])?,
+            Some(_) => unread.is_at(&calls.markers())?,
             None => unread.is_at(&calls.openings())?,
         };
         Some(if is_call { Self::Calls(CallReader::default()) } else { Self::OnlyText })

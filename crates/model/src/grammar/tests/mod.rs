@@ -1,5 +1,8 @@
 //! Each family's markup, from its template to the parts of an answer. The templates here keep only the markup.
 
+mod call_formats;
+mod key_order;
+
 use super::*;
 use crate::{AnswerReader, ModelSpec, Parts, export};
 
