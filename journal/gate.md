@@ -1,6 +1,6 @@
 # The score gate, and the scores before and after the control plane was rebuilt
 
-`relay lab gate` simulates every scenario on seeds 1 to 5, with and without `real_transport`, and fails if a median is worse than the
+`scripts/gate --full`, which was `relay lab gate`, simulates every scenario on seeds 1 to 5, with and without `real_transport`, and fails if a median is worse than the
 recorded one by more than the recorded spread. [docs/LAB.md](../docs/LAB.md) says how to run it, and `scripts/tabulate-scores.py` prints
 the recorded scores with their ranges.
 
@@ -97,6 +97,36 @@ Between 3dbab79 and a3db64e, membership was rebuilt, the transport changed, and 
   alone, and the sessions that used to be refused are the long ones. Read `refused_share` before the rest.
 - `return.toml`'s hole grew from 17.6 to 17.85 s, and its median pause by 2.1%, which is just over the limit.
 - With `real_transport`, `lan.toml` and `real-links.toml` each broke a promise, where no seed had before.
+
+## One gate
+
+`relay lab gate` had its own jobs, runner, estimate of cost and files of results, in 574 lines of the binary that users install. Its rule is now `scripts/gating/medians.py`, with
+the same cases as tests, and shares the rest with the gate of promises, kept results included. `scores.jsonl` is written back byte for byte. One thing is stricter: a wrong,
+missing or repeated token fails it, where it had been one violation among others.
+
+The [planted faults](tightening-gate.md#planted-faults) were planted again, in the protocol with taps and copies, which passes these jobs without them:
+
+| fault | jobs | the gate |
+| --- | --- | --- |
+| no standbys | `lan:real` | fails: 24, 25, 21, 17 and 22 broken promises |
+| every deadline of the failure detector ten times as long | `smoke` | fails: a mean `pause_p99` of 2,929 ms, against 998 |
+| `herd` taken off the list, and put back | none | fails, as `tests/test_gate.py` shows |
+
+## Redraws against a base
+
+Twelve scenarios get one run each, and one run decides little: 913d11d3 refused 3.7% of `chats` on seed 1, and 0.66% when only the nodes' random streams were redrawn.
+`--against` compares five redraws of a change with ten of its base.
+
+| choice | why |
+| --- | --- |
+| ranks, not means | refusals come in bursts, and a score may be infinite |
+| an exact test, over all 3,003 ways to deal the runs | most counts are tied at 0, where the normal approximation is poor |
+| redraw 0 is left out | it is compared because it failed |
+| five scores, each at p up to 0.01 | at 0.05 each, up to one job in four would be called worse by chance |
+
+It is weak against rare faults. If the base is always clean, four of five redraws must break a promise for a failure (p = 0.004), and three for a warning (0.022).
+So "not shown to be worse" clears nobody, and no single-run rule was replaced. With the slow detector above, `smoke:real:1` breaks no promise in any redraw, and the comparison
+still fails it: a median `pause_p99` of 3,667 ms against 1,009, with p = 0.0003. Ten redraws of each large job, to learn how often its limits fail by chance, have not been run.
 
 ## The small scenarios run on 25 seeds
 
