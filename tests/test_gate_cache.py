@@ -218,6 +218,8 @@ def test_a_change_with_an_old_date_is_built(clone):
 
 def test_what_another_checkout_has_built_since_is_not_trusted(first, clone):
     plant_a_fault(clone)
+    # As with a registry. A library at another path would have Cargo build everything again anyway.
+    clone.replace(".cargo/config.toml", '"vendor"', f'"{first.root}/vendor"')
     other = Checkout(first.root, clone.cache)
     other.environment = clone.environment
     other.reused("--fresh")
