@@ -4,12 +4,16 @@ It is a program, so that it can run in the gateway's network namespace.
 """
 
 import json
+import os
 import sys
 import urllib.request
+import warnings
 
 import anthropic
 import ollama
 import openai
+import pytest
+import relay_chain
 
 FIELD, HEADER = "unverified_blocks", "unverified-blocks"
 HI = [{"role": "user", "content": "Hi"}]
@@ -42,7 +46,19 @@ def post(url, **body):
     return urllib.request.urlopen(url, json.dumps(body).encode())
 
 
+def check_our_own_client(url):
+    client = relay_chain.Client(url)
+    for ask in [client.generate, client.score, client.hidden_states, lambda text: client.embed([text])]:
+        with pytest.warns(relay_chain.UnverifiedWarning) as caught:
+            ask("Hi you")
+        assert any("blocks 4..8" in str(warning.message) for warning in caught)
+    os.environ["RELAY_VERIFY"] = "0"
+    warnings.simplefilter("error", relay_chain.UnverifiedWarning)
+    client.score("Hi you")
+
+
 def main(url):
+    check_our_own_client(url)
     told = {name: getattr(answer, FIELD, None) for name, answer in [*by_openai(url), *by_anthropic(url)]}
     # Ollama's client drops the fields that it does not know, so it only has to accept them.
     client = ollama.Client(url)

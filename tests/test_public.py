@@ -107,7 +107,7 @@ def a_swarm_is_public_also_to_those_who_join_it_on_loopback(world):
     session = Command(user, "generate --join 127.0.0.1:4001 --ids 1,2,3 --max-tokens 5", environment)
     world.commands.append(session)
     assert session.end()["digest"] == reference([1, 2, 3], 5)["digest"]
-    assert [line["event"] for line in session.lines if line["event"] in ("witness", "token")][0] == "witness"
+    assert next(line["event"] for line in session.lines if line["event"] in ("witness", "token")) == "witness"
 
 
 def an_answer_is_told_if_its_swarm_becomes_public_meanwhile(world):
@@ -183,7 +183,7 @@ def a_request_goes_before_its_gateway_s_flags(world):
     def is_refused(gateway, verify):
         command = [*user.prefix, sys.executable, "-c", POST, gateway.latest("ready")["http"] + "/v1/completions"]
         body = json.dumps({"prompt": [1], "verify": verify})
-        return "Error 503" in subprocess.run(command, input=body, capture_output=True, text=True, timeout=PATIENCE).stderr
+        return "Error 503" in subprocess.run(command, check=False, input=body, capture_output=True, text=True, timeout=PATIENCE).stderr
 
     with ThreadPoolExecutor() as pool:
         assert [*pool.map(is_refused, [strict, usual, lax], [None, True, True])] == [True] * 3
@@ -193,8 +193,8 @@ def every_api_names_the_unverified_blocks_to_its_stock_client(world):
     user = found(world, model=write_actor(world.folder / "actor"))
     hold(world, user, "0..4", "0..4", "4..8")
     url = gateway_on(world, user).latest("ready")["http"]
-    told = json.loads(user.run(sys.executable, ROOT / "tests/every_api.py", url))
-    assert told == dict.fromkeys(told, [[4, 8]]) | {"header": "4..8", "block 5": "4..6", "block 3": None}
+    told = json.loads(user.run("env", f"PYTHONPATH={ROOT}/python", sys.executable, ROOT / "tests/every_api.py", url))
+    assert told == {name: [[4, 8]] for name in told} | {"header": "4..8", "block 5": "4..6", "block 3": None}
     user.run(sys.executable, "-c", DASHBOARD, url, ROOT / "tests")
 
 

@@ -7,5 +7,6 @@
 
 from .arguments import RelayError
 from .client import Client
+from .verifying import UnverifiedWarning
 
-__all__ = ["Client", "RelayError"]
+__all__ = ["Client", "RelayError", "UnverifiedWarning"]

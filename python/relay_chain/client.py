@@ -11,6 +11,7 @@ from functools import cached_property
 
 import numpy as np
 
+from . import verifying
 from .arguments import (
     CHAT_OPTIONS,
     LIMITS,
@@ -140,6 +141,8 @@ class Client:
         return json.loads(self._send(path, fields or None))
 
     def _send(self, path, body):
+        if body and path.startswith("/v1/"):
+            body = verifying.with_default(body)
         headers = {"Content-Type": "application/json"}
         if self.api_key:
             headers["Authorization"] = f"Bearer {self.api_key}"
@@ -147,6 +150,7 @@ class Client:
         try:
             with urllib.request.urlopen(request) as response:
                 refuse_ignored(response.headers.get("Ignored-Fields", ""))
+                verifying.warn_of(response.headers.get("Unverified-Blocks", ""))
                 return response.read()
         except urllib.error.HTTPError as refusal:
             if refusal.headers.get_content_type() != "application/json":
