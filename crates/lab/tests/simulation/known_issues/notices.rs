@@ -44,8 +44,9 @@ fn so_is_one_behind_a_thin_downlink_on_real_connections() {
 #[test]
 #[should_panic(expected = "a newcomer passed a starving session")]
 fn no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder() {
-    let seeds = [2_110_869, 2_113_243, 2_202_956];
-    storms_lack(&seeds, &[Symptom::Overtaken], "a newcomer passed a starving session");
+    for run in runs(include_str!("worlds/shunned-witness.toml")) {
+        run.must_not(Breach::Overtaken, "a newcomer passed a starving session");
+    }
 }
 
 // Known issue: journal/bugs/k14g-a-slow-token-has-no-notice.md
