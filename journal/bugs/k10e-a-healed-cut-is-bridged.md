@@ -11,6 +11,8 @@ That looked like a source which only the client can reach. So the client began t
 **Fix.** A hop's silence counts only for the time in which the client heard both of its ends (`silence_of_link` in `protocol/src/client/pipeline/events.rs`). The three seeds heal in 2.0 to 2.3 s.
 With both fixes, seeds 101 to 200 all heal within 2.6 s.
 
+At first every absence was taken off. Of 4,000 random worlds in which [no peer reaches another](p9f-many-bridges.md), 17 then had a wait of over 10 s, where 14 had. Only an absence of 1.5 s or more counts now, and the same 14 are left.
+
 **Test.** `a_hop_is_not_bridged_for_a_silence_that_its_client_shared`, in the same file.
 
 **Cost.** If two peers stay parted after the client has heard both again, their bridge goes up after the usual 1.5 s, and no longer at once.

@@ -13,6 +13,9 @@ A hop that had changed its source also waited 2 s for a confirmation that could 
 A first bridge goes up after 1.5 s, unless two time-outs are longer. A bridged hop waits for no confirmation, and a bridge no longer keeps a session in a long replay from a chain that needs none. 
 Of 1,000 worlds with all links cut, 18 had a long wait, and now two have (628 and 933). Those were not traced. Worlds with a liar and crashes as well were not run again.
 
+With taps and copies, 14 of seeds 0 to 3,999 have one. All that were looked at have a prompt of 400 tokens and links that hold messages up. In the three that were traced, a bridge
+[sends all rows again](p9p-a-bridge-sends-all-rows-again.md), which takes over 3 s, and a change of route or a cut back then makes it start anew. Left to try: start a bridge at the first row that its reader lacks.
+
 **Test.** `a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`, and
 `so_does_it_in_thousands_of_further_worlds` after it, which is expected to fail.
 

@@ -416,8 +416,10 @@ impl Pipeline {
 /// The part of a `silence` between two peers in which the client heard both. The rest says nothing of the way between them.
 fn silence_of_link(now: Time, shared: &Shared, ends: [NodeId; 2], silence: Duration) -> Duration {
     let [source, reader] = ends.map(|peer| shared.detector.absence_after(now.saturating_sub(silence), peer));
+    // A shorter absence could bring no bridge by itself, and on uneven links each late answer would put a needed one off.
+    let absence = Some(source.max(reader)).filter(|&it| it >= BRIDGE_PATIENCE).unwrap_or_default();
     // Only a reader that has heard its source reports no silence at all, and that ends a bridge.
-    silence.saturating_sub(source.max(reader)).max(silence.min(Duration::from_millis(1)))
+    silence.saturating_sub(absence).max(silence.min(Duration::from_millis(1)))
 }
 
 /// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
