@@ -39,7 +39,8 @@ Seven seeds of `3000000..3020000` were traced later. One cause is [P9p](p9p-a-br
 **Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
 twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
 
-**Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
+**Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. Any change of the protocol redraws its storms, so it also runs a world
+in which one of 300 holders is spared. That has a false `no_holder` on 9 of 20 seeds. What is mended has
 `notices_are_true_and_in_time_where_holders_come_and_go` in `crates/lab/tests/simulation/notices.rs`, and a unit test each in `coverage/mod.rs` and `coverage/presence.rs`.
 
 **Attacked.** Independently, only by the fresh seeds `3200000..3200900` with `--late`, which is where the cost below would show. None failed.

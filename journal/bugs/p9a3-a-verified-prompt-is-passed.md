@@ -18,6 +18,7 @@ holder cannot tell a verified newcomer from an ordinary one. One verified sessio
 Left to try: a new message that keeps only verified newcomers out. Refusing a prompt that has been told of the lack for 10 s would not do, since in 2113243 and 2202956 a session that had had tokens was passed.
 
 **Test.** `no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+The seeds above have since been redrawn. In its world a liar turns honest between two of the session's retests, and a newcomer passes on each of 40 seeds.
 
 **Cost.** None.
 

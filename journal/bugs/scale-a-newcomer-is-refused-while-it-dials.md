@@ -14,8 +14,9 @@ Seed 15 still fails, and its clients have no whole chain near them. A new client
 It was refused at 28 s, so its far round trip must have been underestimated too. Another session there was told `repairing` when its ring's first hop had not heard the last for 11 s, which is less than a dial.
 Left to try: give a dial to a peer of unknown distance the time that a far one needs.
 
-**Test.** For what is mended, `a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once` in `first_token.rs`. What is left has none.
+**Test.** For what is mended, `a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once` in `first_token.rs`.
+For what is left, `an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. Its world refuses on each of 20 seeds, as `busy` or as `no_holder`.
 
 **Cost.** In such a swarm a refusal comes later, or gives way to a late first token.
 
-**Known issue.** Where round trips take several seconds, a client's first request can be refused as `busy` although peers have room.
+**Known issue.** Where round trips take several seconds, a client's first request can be refused as `busy` or `no_holder` although peers have room.

@@ -57,6 +57,15 @@ fn a_slow_swarm_whose_spans_overlap_serves_most_of_a_light_load() {
     assert!(longest_ms <= 10_000, "a running session waited for {longest_ms} ms");
 }
 
+// Known issue: journal/bugs/scale-a-newcomer-is-refused-while-it-dials.md
+#[test]
+#[should_panic(expected = "an idle swarm refused")]
+fn an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away() {
+    for run in runs(include_str!("worlds/far-holders.toml")) {
+        run.must_not(Breach::Refusals, "an idle swarm refused");
+    }
+}
+
 // Known issue: journal/bugs/w2b-the-room-that-is-left-is-in-scraps.md
 #[test]
 #[should_panic(expected = "an admitted session starved")]

@@ -15,6 +15,9 @@ fn notices_are_true_and_in_time_in_every_storm() {
         2_118_552,
     ];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
+    for run in runs(include_str!("worlds/one-holder-is-spared.toml")) {
+        run.must_not(Breach::FalseNoHolder, "a notice was false or late");
+    }
 }
 
 // Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
