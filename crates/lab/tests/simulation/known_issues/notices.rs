@@ -15,6 +15,9 @@ fn notices_are_true_and_in_time_in_every_storm() {
         2_118_552,
     ];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
+    for run in runs(include_str!("worlds/one-holder-is-spared.toml")) {
+        run.must_not(Breach::FalseNoHolder, "a notice was false or late");
+    }
 }
 
 // Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
@@ -44,8 +47,9 @@ fn so_is_one_behind_a_thin_downlink_on_real_connections() {
 #[test]
 #[should_panic(expected = "a newcomer passed a starving session")]
 fn no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder() {
-    let seeds = [2_110_869, 2_113_243, 2_202_956];
-    storms_lack(&seeds, &[Symptom::Overtaken], "a newcomer passed a starving session");
+    for run in runs(include_str!("worlds/shunned-witness.toml")) {
+        run.must_not(Breach::Overtaken, "a newcomer passed a starving session");
+    }
 }
 
 // Known issue: journal/bugs/k14g-a-slow-token-has-no-notice.md
