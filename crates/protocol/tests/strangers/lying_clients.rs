@@ -44,6 +44,8 @@ struct World {
     lies_per_s: u32,
     /// For how long it lies before the honest client asks. Otherwise it begins at the first token.
     head_start: Option<Duration>,
+    /// It also names taps, and its own closed replicas of any span as parents.
+    reshapes: bool,
 }
 
 impl World {
@@ -75,6 +77,7 @@ impl World {
             has_one_address: rng.random_bool(0.2),
             lies_per_s: *[5, 20, 100].choose(rng).unwrap(),
             head_start: rng.random_bool(0.5).then(|| Duration::from_secs(rng.random_range(0..12))),
+            reshapes: false,
         }
     }
 }
@@ -92,6 +95,7 @@ struct LyingClient<'a> {
     world: &'a World,
     rng: SmallRng,
     held: Vec<Held>,
+    last_closed: Option<Held>,
     /// The honest session's replicas and their peers, whose names a peer of its chain could give away.
     known: Vec<(NodeId, ReplicaId)>,
 }
@@ -179,10 +183,26 @@ impl LyingClient<'_> {
             secret: Secret(rng.random()),
             parent: parent.filter(|_| rng.random_bool(0.2)),
         };
-        let spec = self.spec(id, Some(open), 1);
+        let (client, peer, open) =
+            if self.world.reshapes { self.reshape(client, peer, open) } else { (client, peer, open) };
+        let (spec, start) = (self.spec(id, Some(open), 1), open.span.start);
         let message = message(&spec);
         self.held.push(Held { client, peer, spec, sent: (0, chain(MODEL.info().id, start.into(), &[])) });
         Some(Envelope { from: client, to: peer, message })
+    }
+
+    /// Gives a new replica a tap that is mostly valid, and makes it a child of the one that was closed last.
+    fn reshape(&mut self, mut client: NodeId, mut peer: NodeId, mut open: Open) -> (NodeId, NodeId, Open) {
+        if let Some(closed) = self.last_closed.take() {
+            let (start, positions) = (closed.spec.open.unwrap().span.start, self.size(self.world.appetite));
+            let end = self.world.peers.iter().find(|it| it.0 == closed.peer).unwrap().1.end;
+            open.span = Span::new(start, self.rng.random_range(start + 1..=end));
+            open.parent = Some(Parent { id: closed.spec.id, positions, is_kept: self.rng.random() });
+            (client, peer) = (closed.client, closed.peer);
+        }
+        let tap = self.rng.random_range(open.span.start + 1..=open.span.end);
+        open.tap = Some(tap).filter(|&tap| tap < open.span.end || self.rng.random_bool(0.1));
+        (client, peer, open)
     }
 
     fn feed(&mut self) -> Option<Envelope> {
@@ -210,7 +230,7 @@ impl LyingClient<'_> {
 
     fn close(&mut self) -> Option<Envelope> {
         let index = self.any_held()?;
-        let Held { client, peer, spec, .. } = self.held.swap_remove(index);
+        let Held { client, peer, ref spec, .. } = *self.last_closed.insert(self.held.swap_remove(index));
         let message = Message::Close { id: spec.id, retain: self.rng.random() };
         Some(Envelope { from: client, to: peer, message })
     }
@@ -261,7 +281,7 @@ impl Run<'_> {
     fn new(world: &World, rng: SmallRng) -> Run<'_> {
         let mut swarm = Swarm::new(world.peers.iter().map(|&peer| Run::bench(world, peer)).collect());
         (swarm.latency, swarm.background_sampling) = (world.latency, world.sampling);
-        let liar = LyingClient { world, rng, held: Vec::new(), known: Vec::new() };
+        let liar = LyingClient { world, rng, held: Vec::new(), last_closed: None, known: Vec::new() };
         Run { world, liar, lie_at: None, gossip_at: swarm.now, swarm, dead: Vec::new() }
     }
 
@@ -372,19 +392,29 @@ fn run(world: &World, rng: SmallRng) -> Result<bool, String> {
     run.follow(&request)?.then_some(true).ok_or("it was refused after the liar had left".into())
 }
 
-fn run_seed(seed: u64) -> Result<bool, String> {
+fn run_seed(seed: u64, reshapes: bool) -> Result<bool, String> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let world = World::draw(&mut rng);
+    let world = World { reshapes, ..World::draw(&mut rng) };
     let end = std::panic::catch_unwind(|| run(&world, rng)).unwrap_or(Err("it panicked".into()));
     end.map_err(|error| format!("seed {seed}: {error}, in {world:?}"))
 }
 
-#[test]
-fn one_lying_client_neither_stops_a_session_nor_changes_it() {
+fn all_end_well(reshapes: bool) {
     let seeds = std::env::var("WORLDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
-    let ends = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(run_seed));
+    let ends =
+        Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(|seed| run_seed(seed, reshapes)));
     println!("{} of {} were refused once", ends.iter().filter(|it| **it == Ok(true)).count(), ends.len());
     let failures = Vec::from_iter(ends.into_iter().filter_map(Result::err));
     assert!(failures.is_empty(), "{} worlds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn one_lying_client_neither_stops_a_session_nor_changes_it() {
+    all_end_well(false);
+}
+
+#[test]
+fn nor_does_one_that_names_taps_and_parents_of_other_spans() {
+    all_end_well(true);
 }

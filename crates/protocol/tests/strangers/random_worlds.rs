@@ -45,6 +45,8 @@ struct World {
     patience: Duration,
     /// From the first token on, no peer reaches another.
     parts_peers: bool,
+    /// The positions of each peer's KV cache, until it restarts.
+    cache: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +116,7 @@ impl World {
             has_second_turn: rng.random_bool(0.3),
             patience: PATIENCE,
             parts_peers: false,
+            cache: CACHE,
         }
     }
 
@@ -145,7 +148,7 @@ struct Run<'a> {
 impl Run<'_> {
     fn new(world: &World, mut rng: SmallRng) -> Run<'_> {
         let mut swarm = Swarm::new(Vec::from_iter(
-            world.peers.iter().map(|&(id, span, ms)| Bench::costing(id, span, ms)),
+            world.peers.iter().map(|&(id, span, ms)| Bench::sized(id, span, ms, world.cache)),
         ));
         (swarm.latency, swarm.background_sampling) = (world.latency, world.sampling);
         Run {
@@ -331,6 +334,30 @@ fn one_liar_in_a_sound_swarm_holds_no_token_of_an_ordinary_session_up_for_ten_se
     all_end_well(|world| World { accidents: Vec::new(), loss: 0.0, verified: false, patience, ..world });
 }
 
+/// The liar is the fastest peer and holds the whole model, so it is often given a tap. It tells a `lie` to that one's reader alone, and
+/// then leaves.
+fn with_a_false_tap(mut world: World, lie: Lie) -> World {
+    *world.peers.last_mut().unwrap() = (LIAR, Span::new(0, MODEL_BLOCKS), 0.1);
+    let lies = vec![(lie, 0, 1.0), (Lie::Refuses(Refusal::NotHeld), 40, 1.0)];
+    World { lies, prompt: 400, tokens: 49, sampling: Duration::from_millis(50), ..world }
+}
+
+#[test]
+fn false_rows_in_a_tap_neither_stop_a_session_nor_change_it() {
+    all_end_well(|world| {
+        let lies = [Lie::Forges, Lie::SendsNan, Lie::NamesOtherTokens, |it| Lie::Plants(it, 100)];
+        let lie = lies[world.tokens as usize % lies.len()](Readers::Standbys);
+        with_a_false_tap(world, lie)
+    });
+}
+
+/// One session nearly fills a peer, so copies stay cold and may be given other spans. No message is lost, since a replica
+/// that missed its closing would leave the next turn no room.
+#[test]
+fn nor_does_one_liar_where_no_kv_cache_is_spare() {
+    all_end_well(|world| World { prompt: 400, cache: 512, loss: 0.0, ..world });
+}
+
 /// A world without accidents, of these honest `chains`, each given by its boundaries. The liar is the fastest, and lies all the time.
 fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
     let hops = chains.iter().flat_map(|chain| chain.windows(2));
@@ -353,6 +380,7 @@ fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
         has_second_turn: false,
         patience: PATIENCE,
         parts_peers: false,
+        cache: CACHE,
     }
 }
 
