@@ -32,6 +32,30 @@ pub fn rehash<'a>(original: &Message, forged: &mut Message, earlier: impl Iterat
         right.and_then(|(at, before)| forged.hash_after(model, at, before)).unwrap_or(original.hash);
 }
 
+/// Whether `message` asks for the tap of a replica that one of the `earlier` has opened.
+#[cfg(test)]
+pub fn reads_tap<'a>(message: &Message, earlier: impl Iterator<Item = &'a Message>) -> bool {
+    let Message::Subscribe(subscribe) = message else { return false };
+    earlier
+        .filter_map(opening)
+        .any(|(id, open)| id == subscribe.source && open.tap == Some(subscribe.boundary))
+}
+
+/// Whether it opens a child of such a replica, for other blocks.
+#[cfg(test)]
+pub fn reshapes<'a>(message: &Message, earlier: impl Iterator<Item = &'a Message>) -> bool {
+    let Some((_, child)) = opening(message) else { return false };
+    earlier
+        .filter_map(opening)
+        .any(|(id, open)| child.parent.is_some_and(|it| it.id == id) && open.span != child.span)
+}
+
+#[cfg(test)]
+fn opening(message: &Message) -> Option<(relay_protocol::ReplicaId, relay_protocol::Open)> {
+    let Message::Spec(spec) = message else { return None };
+    Some((spec.id, spec.open?))
+}
+
 fn rows(message: &Message) -> Option<&Rows> {
     match message {
         Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => Some(rows),

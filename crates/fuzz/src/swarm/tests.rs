@@ -59,3 +59,23 @@ fn a_standby_that_gets_in_before_the_route_changes_no_token() {
         attack.finish();
     }
 }
+
+#[test]
+fn the_traffic_that_is_forged_from_has_a_tap_and_its_reader() {
+    assert!(trials(2).any(|(attack, ..)| {
+        let traffic = || attack.traffic.newest_first().map(Captured::message);
+        traffic().any(|it| shapes::reads_tap(it, traffic()))
+    }));
+}
+
+#[test]
+fn forgeries_name_parents_of_other_spans() {
+    assert!(trials(2000).any(|(attack, _, forgery)| {
+        let mut own = attack.traffic.newest_first().filter(|it| it.from == CLIENTS.start);
+        own.any(|original| {
+            let forged =
+                Forger::new(&attack.traffic, original.from, original.to, forgery).forge(&[original], 1);
+            forged.iter().any(|it| shapes::reshapes(it, attack.traffic.newest_first().map(Captured::message)))
+        })
+    }));
+}
