@@ -5,6 +5,7 @@ use std::time::Duration;
 use relay_protocol::*;
 
 use crate::bench::*;
+use crate::false_adverts::signed;
 use crate::swarm::*;
 use crate::watch::*;
 
@@ -340,4 +341,22 @@ fn with_its_route_and_every_copy_gone_the_client_repairs_a_session_alone() {
     watch.run_until(Watch::is_done);
     assert!(watch.fed(CLIENT, spares[1]) > PROMPT, "the second hop's inputs are the client's own");
     assert!(watch.longest_wait < Duration::from_secs(10));
+}
+
+/// Its steps are so slow that it is in no route, where its word would be tried.
+#[test]
+fn a_holder_that_says_its_rows_take_no_time_is_not_given_every_copy() {
+    let usual = Advert::clone(Bench::costing(HOP, ALL, 10.0).peer.advert());
+    let boast = Load { cost: Cost { step_ms: 1000.0, position_ms: 0.0, context_ms: 0.0 }, ..usual.load };
+    let advert = |id, load| signed(Advert { contact: contact(id), load, ..usual.clone() });
+    let won = (1..=40).map(|session| 100 * session).filter(|&first| {
+        let (boaster, mut watch) = (node(first), Watch::new([Bench::holding(HOP, ALL)]));
+        let honest = (1..=10).map(|number| advert(node(first + number), usual.load));
+        watch.swarm.gossip(honest.chain([advert(boaster, boast)]));
+        watch.ask(&request(PROMPT as usize, TOKENS));
+        watch.run_until(|it| it.specs.iter().any(|it| it.1.role == Role::Standby));
+        watch.opened(boaster).is_some()
+    });
+    let won = won.count();
+    assert!(won < 30, "beside ten honest holders, it has the copies of {won} sessions of 40");
 }
