@@ -136,6 +136,8 @@ def run_inside(name, seed, options):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     out = options.out / f"{name}-{seed}"
     out.mkdir(parents=True)
+    # These swarms are public. Their sessions are verified only where a world says so.
+    os.environ["RELAY_VERIFY"] = "0"
     WORLDS[name][1].run(options.relay, name, seed, out)
 
 

@@ -9,6 +9,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -110,6 +111,10 @@ class World:
         self.model = folder
         return {"logit_bias": {"2": -100}}
 
+    def verify_by_default(self) -> None:
+        """Clients and gateways that start from now on are not told whether to verify."""
+        del os.environ["RELAY_VERIFY"]
+
     def joins(self):
         return [x for address in self.boots for x in ("--join", address)]
 
@@ -151,7 +156,7 @@ class World:
             self.boots.append(f"{self.ips[name]}:4001")
         return node
 
-    async def peer(self, name, blocks=None, span=None, cache=65536, step=8, position=0.01, found=False, flags=()):
+    async def peer(self, name, blocks=None, span=None, cache=65536, step=8, position=0.01, found=False, flags=(), **facts):
         place = ["--blocks", f"{blocks[0]}..{blocks[1]}"] if blocks else ["--span", span]
         node = await self._run(
             name,
@@ -173,6 +178,7 @@ class World:
             position=position,
             movable=not blocks,
             keeps_data=self.keeps_data,
+            **facts,
         )
         if found:
             self.boots.append(f"{self.ips[name]}:4001")
@@ -331,6 +337,7 @@ class World:
                 client=node.index,
                 host=node.host,
                 ask=ask,
+                by_default="verify" not in ask and "RELAY_VERIFY" not in os.environ,
                 tag=tag,
                 asked=self.now(),
                 began=None,
@@ -365,6 +372,8 @@ class World:
             s["status"], s["began"] = int((await reader.readline()).split()[1]), self.now()
             while header := (await reader.readline()).strip():
                 s["retry_after"] = s.get("retry_after") or header.lower().startswith(b"retry-after")
+                if header.lower().startswith(b"unverified-blocks:"):
+                    s["unverified_header"] = [[int(lo), int(hi)] for lo, hi in re.findall(rb"(\d+)\.\.(\d+)", header)]
             if s["status"] != 200 or not stream:
                 self._part(s, json.loads(await reader.read()))
                 s["outcome"] = s["outcome"] or "done"
@@ -398,6 +407,9 @@ class World:
                 choice.get("digest") or s["digest"],
                 choice.get("finish_reason") or s.get("finish"),
             )
+        for place in (part, *part.get("choices", [])):
+            if "unverified_blocks" in place:
+                s["unverified_field"] = place["unverified_blocks"]
         if part.get("usage"):
             s["usage"] = part["usage"]
 

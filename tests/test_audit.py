@@ -23,7 +23,7 @@ def audit(out, *arguments):
 
 
 def test_the_list_of_promises_is_as_it_was_frozen():
-    text = (AUDIT / "PROMISES.md").read_text(encoding="utf-8")
+    text = (AUDIT / "PROMISES.md").read_text(encoding="utf-8").partition("\n# What has been promised since")[0]
     assert hashlib.sha256(text.encode()).hexdigest() == "a2905ca1886928c3f7e0313eadf6696591f56f8d4c79810ca57125fcac2915b2"
 
 

@@ -7,10 +7,13 @@ from verdict import Verdict
 
 from .forgeries import forgeries
 from .limits import FOREVER
+from .needs import need_of
 from .nodes import judge_nodes
+from .reuse import judge_reuse
 from .sessions import judge_end, judge_notices, judge_routes, judge_start, judge_tokens, judge_wait, prefill_s
 from .spells import closed
-from .truth import Truth, need_of
+from .truth import Truth
+from .verifying import judge_blame, judge_verifying
 
 
 def judge(record):
@@ -22,6 +25,8 @@ def judge(record):
         stop = min(s["ended"] or record["end"], harmed_at)
         asleep = [(a, b + 0.2) for a, b in closed(client["paused"] + client["slow"])]
         judge_tokens(v, s)
+        judge_blame(v, truth, s)
+        judge_verifying(v, truth, s)
         judge_end(v, truth, s, client, harmed_at, asleep)
         judge_start(v, truth, s, stop, asleep, harmed_at)
         if s["via"] != "whole":
@@ -32,6 +37,7 @@ def judge(record):
                     judge_wait(v, truth, s, lo, min(hi, stop), index + 1, asleep, firsts)
             judge_notices(v, truth, s, stop, asleep)
             judge_routes(v, truth, s, asleep)
+    judge_reuse(v, record["sessions"])
     judge_nodes(v, truth)
     last = max([t for s in record["sessions"] for t in s["times"] if s["tag"] != "newcomer"] + truth.times)
     for s in record["sessions"]:

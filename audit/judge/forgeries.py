@@ -73,6 +73,32 @@ def forgeries(record):
         r["nodes"][-1]["error"] = ["unreachable", "forged"]
         r["cuts"] += [dict(a=["late"], b=None, t0=start, t1=r["end"])] * (not fresh)
 
+    def by_default(r, verify=True, told=(), **fields):
+        s = pick(r, verify=verify)
+        s["ask"].pop("verify", None)
+        s["notes"] += [{"event": "unverified", "blocks": [span], "at": s["asked"] + 6, "after": 0} for span in told]
+        s.update(by_default=True, **fields)
+        return s
+
+    def sole_holder(r):
+        first = next(n for n in r["nodes"] if n["spans"] and n["spans"][0][2] == 0 and n["ended"] is None)
+        for n in r["nodes"]:
+            if n is not first and n["spans"] and n["spans"][0][2] == 0:
+                n["spans"][0][2] = 1
+
+    def departed_liar(r):
+        s = pick(r)
+        s["notes"].insert(0, {"event": "route", "chain": [["gone", 0, r["blocks"]]], "at": s["asked"], "after": 0})
+        r["lies"].append({"peer": "gone", "at": s["times"][3]})
+        s["tokens"][7] ^= 1
+
+    def reuse(r, **earlier):
+        """A verified session has all its prompt from one that asked the same."""
+        s = pick(r, verify=True)
+        r["sessions"].append({**copy.deepcopy(s), "id": len(r["sessions"]), "key": earlier.get("key")})
+        r["sessions"][-1]["ask"]["verify"] = earlier["verify"]
+        s["usage"]["prompt_tokens_details"] = {"cached_tokens": len(s["ask"]["prompt"])}
+
     stall = lambda reason, blocks=None: {"event": "stalled", "reason": reason, "blocks": blocks}
     spoilers = [
         ("B1", "a wrong token", lambda r: pick(r)["tokens"].__setitem__(7, pick(r)["tokens"][7] ^ 1)),
@@ -151,6 +177,17 @@ def forgeries(record):
         ("61", "a node that dies", lambda r: peer(r).update(ended=r["end"] - 1, ended_by="itself")),
         ("61", "a newcomer that gives up with the swarm in reach", lambda r: give_up(r, fresh=True)),
         ("61", "a peer that gives up on its old disk", lambda r: give_up(r, fresh=False)),
+        ("38", "KV cache of another key", lambda r: reuse(r, verify=True, key="a stranger's")),
+        ("83", "a token of a liar that has left", departed_liar),
+        ("84", "no witness under the default", lambda r: by_default(r, verify=False)),
+        ("85", "a sole holder that is not named", lambda r: (by_default(r), sole_holder(r))),
+        ("85", "a notice that the answer's end lacks", lambda r: by_default(r, told=[[0, 4]])),
+        ("85", "a notice that is taken back", lambda r: by_default(r, told=[[0, 4], [4, 8]], unverified_field=[[0, 8]])),
+        ("85", "a refusal beside a sole holder", lambda r: (refuse(by_default(r), "no_holder"), sole_holder(r))),
+        ("86", "a fallback beside a second holder", lambda r: by_default(r, told=[[0, 4]], unverified_field=[[0, 4]])),
+        ("86", "a fallback under --verify", lambda r: pick(r, verify=True).update(unverified_field=[[0, 4]])),
+        ("87", "a witness that was turned off", lambda r: pick(r, verify=True)["ask"].update(verify=False)),
+        ("88", "KV cache of an ordinary session", lambda r: reuse(r, verify=False)),
     ]
     for promise, name, spoil in spoilers:
         forged = {**copy.deepcopy(record), "late": []}

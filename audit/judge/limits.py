@@ -5,5 +5,6 @@ SLACK_S = 0.3  # on every limit, besides the lateness that was measured at the t
 STALE_S = 5  # how long a reason may stay false after holders have come: "a join is known in seconds"
 RELAY_LOSS_S = 3  # in which a peer notices a silent relay (promise 59)
 DIAL_S = 5  # after which a node gives up a dial
+ADVERT_S = 240  # for which a dead peer still counts as a second holder (promise 86)
 FOREVER = 1e9
 REFUSALS = ("busy", "no_holder", "unreachable")

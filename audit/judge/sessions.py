@@ -4,8 +4,8 @@ import bisect
 import re
 
 from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, SLACK_S, STALE_S
+from .needs import is_verified, need_of
 from .spells import clip, closed, minus
-from .truth import need_of
 
 POSING = ("boast", "hijack")
 
@@ -14,7 +14,7 @@ def story(s, lo, hi):
     """The notices of a time, briefly."""
     words = []
     for n in s["notes"]:
-        if lo <= n["at"] <= hi and n["event"] not in ("waiting", "witness"):
+        if lo <= n["at"] <= hi and n["event"] not in ("waiting", "witness", "unverified"):
             word = n.get("reason", n["event"]) + (f"({n['lacks']})" if "lacks" in n else "")
             word += "[%d..%d]" % tuple(n["blocks"]) if n.get("blocks") else ""
             if not words or words[-1][1] != word:
@@ -28,7 +28,7 @@ def judge_tokens(v, s):
         right = s["right"]
         wrong = next((i for i, (a, b) in enumerate(zip(s["tokens"], right["tokens"] + [None])) if a != b), None)
         v.hold(
-            "21" if need_of(s) == 2 else "B1",
+            "21" if is_verified(s) else "B1",
             wrong is None,
             "wrong token",
             s,
@@ -56,8 +56,6 @@ def judge_tokens(v, s):
                 s,
                 lambda: str(u),
             )
-            if need_of(s) == 2:
-                v.hold("22", cached == 0, "verified session reused KV cache", s)
 
 
 def judge_end(v, truth, s, client, harmed_at, asleep):
@@ -399,11 +397,11 @@ def judge_notices(v, truth, s, stop, asleep):
         elif n["reason"] == "capacity" and "lacks" in n:
             # A dispute takes a third holder to decide. Without one, only a verified session needs a second.
             is_disputed = any(lie["at"] < at for lie in truth.r.get("lies", []))
-            held = truth.held_for(s["host"], at, 3 if is_disputed else 2, blocks)
+            held = truth.held_for(s["host"], at, 3 if is_disputed else need_of(s), blocks)
             v.hold(
                 "5",
                 n["lacks"] == "holder"
-                and (is_disputed or need_of(s) == 2)
+                and (is_disputed or is_verified(s))
                 and held < STALE_S + SLACK_S + truth.late(at - STALE_S, at),
                 "a holder is said to be lacking, and none is",
                 s,

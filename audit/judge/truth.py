@@ -4,6 +4,7 @@ import bisect
 import collections
 
 from .limits import DIAL_S, FOREVER, REFUSALS, RELAY_LOSS_S, STALE_S
+from .needs import is_verified, need_at, need_of
 from .spells import clip, closed, minus
 
 
@@ -75,7 +76,7 @@ class Truth:
         if key not in self.spells:
             found = []
             for t, after in zip(self.times, self.times[1:] + [FOREVER]):
-                if all(len(h) >= need for h in self.view(host, t)[slice(*blocks or (0, self.n))]):
+                if all(len(self.view(host, t)[b]) >= need_at(need, b) for b in range(*blocks or (0, self.n))):
                     found[-1:] = [(found[-1][0], after)] if found and found[-1][1] == t else found[-1:] + [(t, after)]
             self.spells[key] = found
         return self.spells[key]
@@ -121,7 +122,7 @@ class Truth:
                     self.spells[id(p), host, b, i] = self.times[j]
                 doubtful = closed(p["slow"]) + [(at, at + RELAY_LOSS_S) for at in p.get("lost_relay", [])]
                 starts.append(max([self.spells[id(p), host, b, i]] + [min(z, t) for a, z in doubtful if a < t]))
-            since = max(since, (sorted(starts) + [t] * need)[need - 1])
+            since = max(since, (sorted(starts) + [t] * need_at(need, b))[need_at(need, b) - 1])
         return t - since
 
     def losses(self, host, peer_id):
@@ -152,7 +153,7 @@ class Truth:
                 and (s["ended"] or FOREVER) >= t - 10
                 and (s["tokens"] or s["outcome"] not in REFUSALS or any(n["event"] == "route" for n in s["notes"]))
             ]
-            size = lambda s, tokens: (len(s["ask"]["prompt"]) + tokens) * need_of(s)
+            size = lambda s, tokens: (len(s["ask"]["prompt"]) + tokens) * (1 + is_verified(s))
             self.open_at[t] = (
                 sum(size(s, s["ask"]["max_tokens"]) + 64 for s in live),
                 sum(size(s, bisect.bisect(s["times"], t)) for s in live),
@@ -161,22 +162,26 @@ class Truth:
 
     def ample(self, s, t, blocks=None):
         """Whether, for the last STALE_S, each block surely had room and compute to spare: three times the cache that all sessions
-        could come to, and a holder that could replay them all in 3 s. Among slow peers that is never sure."""
+        could come to, and a holder that could replay them all in 3 s. Among slow peers, or behind thin uplinks, that is never sure."""
         if max(p["step"] for p in self.peers) * self.n > 1000:
             return False
         most, so_far = self.demand(t)
         most += len(s["ask"]["prompt"]) + s["ask"]["max_tokens"]
+        needs = need_of(s)
         for at in [t - STALE_S] + [x for x in self.times if t - STALE_S < x <= t]:
-            for holders in self.view(s["host"], max(at, 0))[slice(*blocks or (0, self.n))]:
-                holders = [p for p in holders if not clip(closed(p["slow"]), t - 30, t)]
+            for block in range(*blocks or (0, self.n)):
+                holders, need = self.view(s["host"], max(at, 0))[block], need_at(needs, block)
+                holders = [p for p in holders if not clip(closed(p["slow"]), t - 30, t) and not p.get("is_thin")]
                 replay_s = sorted(
                     (so_far * p["position"] + p["step"]) * (p["spans"][-1][3] - p["spans"][-1][2]) / 1000
                     for p in holders
                 )
                 if (
-                    len(holders) < need_of(s)
+                    len(holders) < need
                     or sum(p["cache"] for p in holders) < 3 * most
-                    or replay_s[need_of(s) - 1] > 3
+                    # A witness cannot use the route's holder.
+                    or (need == 2 and sum(sorted(p["cache"] for p in holders)[:-1]) < most)
+                    or replay_s[need - 1] > 3
                 ):
                     return False
         return True
@@ -188,7 +193,3 @@ class Truth:
             for t in [lo + 0.01, (lo + hi) / 2, hi - 0.01]
             for holders in self.view(s["host"], t)
         )
-
-
-def need_of(s):
-    return 2 if s["ask"].get("verify") else 1

@@ -65,10 +65,10 @@ def first_answer(truth, session):
     return min([event["t"] for event in events(session, "token", "error")] + [truth.ended(session)])
 
 
-def with_reusable_positions(truth):
+def with_reusable_positions(truth, only_verified=False):
     """Each session, and how much of its prompt others of its gateway and API key can have computed before it."""
     scopes = collections.defaultdict(list)
-    for session in truth.sessions:
+    for session in (s for s in truth.sessions if s["verify"] or not only_verified):
         scopes[(session["door"], session["key"]) if "key" in session else session["id"]].append(session)
     for scope in scopes.values():
         texts = [(s, truth.prompt(s) + truth.answers[s["id"]]["tokens"]) for s in scope]
@@ -273,11 +273,12 @@ def estimates_are_near(truth):
 
 def usage_is_true(truth):
     """Also the first way in which one caller could learn another's prompt."""
+    for session, confirmed in with_reusable_positions(truth, only_verified=True):
+        if cached_tokens(session) > confirmed:
+            yield session, "a verified session started from an ordinary one's KV cache"
     for session, reusable in with_reusable_positions(truth):
         if cached_tokens(session) > reusable:
             yield session, f"{cached_tokens(session)} cached tokens, where its gateway and key had sent {reusable}"
-        if cached_tokens(session) and session["verify"]:
-            yield session, "a verified session started from an earlier one's KV cache"
         if events(session, "[DONE]"):
             counts = [session.get("usage", {}).get(name) for name in ("prompt_tokens", "completion_tokens")]
             if counts != [len(truth.prompt(session)), len(events(session, "token"))]:

@@ -15,10 +15,13 @@ from reference import reference
 from world import World
 
 # Each adds to WORLDS.
-from . import commands, cuts, faults, hostile, intruders, promptness, requests, routers, scarcity, volunteers  # noqa: F401
+from . import commands, copies, cuts, departed, faults, hostile, intruders, promptness, public  # noqa: F401
+from . import requests, routers, scarcity, volunteers  # noqa: F401
 from .common import WORLDS
 
 LIMIT_S = 225
+# The tokens that may have followed a hang-up, as far as a follow-up could repeat them by chance.
+AHEAD = 4
 SAMPLING = (
     "prompt",
     "seed",
@@ -63,12 +66,13 @@ def add_reference(relay, record):
         {
             **{k: s["ask"][k] for k in SAMPLING if k in s["ask"]},
             "claimed": s["tokens"],
-            "max_tokens": s["ask"]["max_tokens"] if s["outcome"] == "done" else len(s["tokens"]),
+            "max_tokens": s["ask"]["max_tokens"] if s["outcome"] == "done" else min(len(s["tokens"]) + AHEAD, s["ask"]["max_tokens"]),
         }
         for s in started
     ]
     for s, answer in zip(started, reference(relay, record["model"], asks), strict=True):
         s["right"] = {k: answer[k] for k in ("tokens", "digest")}
+        s["ahead"] = answer["tokens"][len(s["tokens"]) :]
 
 
 def verdict_on(_relay, name, out):

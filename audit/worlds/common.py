@@ -2,12 +2,16 @@
 
 import asyncio
 from asyncio import sleep
+from collections.abc import Awaitable, Callable
 
+from world import World
+
+Story = Callable[[World], Awaitable[None]]
 WORLDS = {}
 HARMS = ["restart", "pause", "cut", "mute", "deaf", "term-restart", "wipe", "move", "power", "flap"]
 
 
-def world(story):
+def world(story: Story) -> Story:
     WORLDS[story.__name__] = story
     return story
 

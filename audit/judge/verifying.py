@@ -1,0 +1,97 @@
+"""Verifying by default: each block of each token has a witness, or the answer names it, and then it had no second holder."""
+
+from itertools import pairwise
+
+from verdict import Verdict
+
+from .limits import ADVERT_S, FOREVER, SLACK_S, STALE_S
+from .needs import Json, blocks_in, is_verified, unverified
+from .truth import Truth
+
+
+def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
+    if s.get("by_default"):
+        judge_witnesses(v, s)
+        judge_telling(v, truth, s)
+        judge_fallback(v, truth, s)
+    elif is_verified(s):
+        v.hold("86", not unverified(s), "a session that asked to be verified fell back", s)
+    elif s["tokens"] and s["via"] != "whole":
+        v.hold("87", not notices(s, "witness"), "a witness, although verifying is off", s)
+
+
+def notices(s: Json, *kinds: str) -> list[Json]:
+    return [n for n in s["notes"] if n["event"] in kinds]
+
+
+def judge_witnesses(v: Verdict, s: Json) -> None:
+    """The chains that were in force at a token are the last before it."""
+    for index in sorted({n["after"] for n in notices(s, "route", "witness") if n["after"] < len(s["tokens"])}):
+        last = {n["event"]: n for n in s["notes"] if n["after"] <= index}
+        told = blocks_in(last.get("unverified", {}).get("blocks", []))
+        route, witness = (
+            {peer for peer, *span in last.get(kind, {}).get("chain", []) if blocks_in([span]) - told} for kind in ("route", "witness")
+        )
+        is_confirmed = bool(witness) and not route & witness and last["witness"]["after"] == index
+        v.hold("84", not route or is_confirmed, "blocks that were not named had no witness of their own", s, f"token {index}".format)
+
+
+def judge_telling(v: Verdict, truth: Truth, s: Json) -> None:
+    told, named = [blocks_in(n["blocks"]) for n in notices(s, "unverified")], unverified(s)
+    v.hold("85", all(a <= b for a, b in pairwise(told)), "a later notice left out unverified blocks", s)
+    if s["tokens"]:
+        alone = {b for b in range(truth.n) if len(served(truth, b, s["asked"], s["times"][-1])) < 2}
+        v.hold("85", alone <= named, "blocks that had one holder were not named", s, lambda: str(sorted(alone - named)))
+    if s["outcome"] == "done" and s["via"] != "generate":
+        field, header = blocks_in(s.get("unverified_field", [])), blocks_in(s.get("unverified_header", []))
+        agree = header == field if s["via"] == "whole" else header <= field == frozenset().union(*told)
+        v.hold("85", agree, "notices, field and header name different blocks", s, lambda: f"{told}, {field}, {header}")
+    if s["outcome"] == "no_holder" and not s["tokens"]:
+        at = s["ended"]
+        sole = frozenset(b for b in range(truth.n) if len(may_count(truth, b, s["asked"] - STALE_S, at)) < 2)
+        held = truth.held_for(s["host"], at, sole)
+        is_true = held < STALE_S + SLACK_S + truth.late(s["asked"], at)
+        v.hold("85", is_true or not sole, "refused for want of a second holder that the swarm does not have", s, lambda: f"at {at:.1f}")
+
+
+def judge_fallback(v: Verdict, truth: Truth, s: Json) -> None:
+    """A block stays unverified, so only the time of its first naming counts. An answer that is not streamed does not give that time."""
+    for block in unverified(s):
+        times = [n["at"] for n in notices(s, "unverified") if block in blocks_in(n["blocks"])][:1] or [s["asked"], s["ended"]]
+        holders = must_count(truth, block, times[0] - STALE_S - truth.late(times[0] - STALE_S, times[0]), times[-1])
+        example = f"block {block} at {times[-1]:.1f}".format
+        v.hold("86", len(holders) < 2, "a block that has a second holder was served unverified", s, example)
+
+
+def served(truth: Truth, block: int, lo: float, hi: float) -> set[str]:
+    """The peers that can have computed it at some time in between."""
+    return {p["peer"] for p, since, until in holdings(truth, block) if since - 1 <= hi and lo <= min(until, p["exited"] or FOREVER)}
+
+
+def may_count(truth: Truth, block: int, lo: float, hi: float) -> set[str]:
+    """Those, and the peers that went without a word."""
+    return served(truth, block, lo, hi) | {p["peer"] for p, since, _ in holdings(truth, block) if since <= hi and p["ended_by"] == "kill"}
+
+
+def must_count(truth: Truth, block: int, lo: float, hi: float) -> set[str]:
+    """The peers that held it at `lo`, and had neither taken their leave nor been dead for long at `hi`."""
+    return {
+        p["peer"]
+        for p, since, until in holdings(truth, block)
+        if since <= lo and hi < min(until, (p["ended"] or FOREVER) + (ADVERT_S if p["ended_by"] == "kill" else 0))
+    }
+
+
+def holdings(truth: Truth, block: int) -> list[tuple[Json, float, float]]:
+    return [(p, since, until or FOREVER) for p in truth.peers for since, until, lo, hi in p["spans"] if lo <= block < hi]
+
+
+def judge_blame(v: Verdict, truth: Truth, s: Json) -> None:
+    """A wrong answer is a known issue only if a route named a liar once it lied, or if an earlier turn left its KV cache."""
+    lies = truth.r.get("lies", [])
+    if lies and s["tokens"] and not is_verified(s) and not s.get("follows"):
+        routes = [*notices(s, "route"), {"at": s["ended"] or FOREVER}]
+        named = [(hop[0], after["at"]) for route, after in pairwise(routes) for hop in route["chain"]]
+        was_shown = s["via"] == "whole" or any(lie["peer"] == peer and lie["at"] < until for lie in lies for peer, until in named)
+        is_right = s["tokens"] == s["right"]["tokens"][: len(s["tokens"])] and s["digest"] in (None, s["right"]["digest"])
+        v.hold("83", is_right or was_shown, "a wrong answer, and no route had named a liar", s)
