@@ -10,7 +10,7 @@ Read these first, in this order.
 1. **[The same bits on every machine](kernels.md).** Ready engines give other bits in another batch, so we wrote our own arithmetic. Every repair and every check rests on this.
 2. **[Rows go from peer to peer, in a ring](path.md).** With every hop through the client, most of a token's time was distance. The code has been rewritten since, and the ring stays.
 3. **[One planner, in place of a rule for each failure](control-plane.md).** A start, a failover and a migration are one search, and a client tells each peer the whole state that it wants.
-4. **[Mend the estimate, and add no rule](failover.md).** Five wrong estimates were behind most long pauses.
+4. **[Move rows before the loss](copies.md).** No choice after a failure gets a large peer's sessions through a few uplinks in time, so standbys are sent copies beforehand.
 5. **[Admit only what could be repaired](room-for-repairs.md).** A swarm refuses newcomers while it could not make up for the loss of a block's largest holder.
 6. **[Waiting must not make more work](storms.md).** Late clients asked more questions, and so became later. All their questions now draw on one budget.
 7. **[The DHT is enough, and gossip makes it fresher](dht-only.md).** There is no coordinator, and a swarm keeps its promises with gossip off.
@@ -22,6 +22,7 @@ Read these first, in this order.
 
 | | decided |
 | --- | --- |
+| [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
@@ -60,6 +61,8 @@ Read these first, in this order.
 
 | | decided |
 | --- | --- |
+| [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
+| [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
 | [hostile-messages](hostile-messages.md) | only shown peers influence a token; a fuzzer that forges series of well-formed messages |
 | [decoders](decoders.md) | fuzzing every decoder and both state machines |
