@@ -48,7 +48,6 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let is_last_chance = waited >= LATEST_REFUSAL;
     let patience = patience(newcomer.max_queue, newcomer.prefill).max(newcomer.opening);
     let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
-    let is_long = is_long_prefill(newcomer.prefill, newcomer.compute);
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
     let is_silent = !newcomer.is_in_touch
         && newcomer.tried_for >= NEWCOMER_PATIENCE.max(SILENT_TIMEOUTS * newcomer.timeout);
@@ -59,20 +58,19 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         // Once the last chance has passed, it waits as any other session does.
         _ if waited > END_OF_REFUSALS => None,
         WaitReason::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
+        WaitReason::Hole(missing) if !newcomer.had_holder => Some(GenerateError::NoHolder { missing }),
+        WaitReason::Refused { is_full: true, .. } => (!newcomer.is_admitted || is_impatient).then_some(busy),
+        // All else soon passes, and is no reason to throw a long prefill away.
+        _ if newcomer.is_admitted && is_long_prefill(newcomer.prefill, newcomer.compute) => None,
         // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
         // That is waited for while a first token could still be in time, with a queue of others who waited too.
         WaitReason::Hole(missing) => {
             let is_too_late = !newcomer.is_admitted
                 && waited >= NEWCOMER_PATIENCE
                 && waited + newcomer.timeout + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
-            (!newcomer.had_holder || is_last_chance || is_too_late)
-                .then_some(GenerateError::NoHolder { missing })
+            (is_last_chance || is_too_late).then_some(GenerateError::NoHolder { missing })
         }
-        // A backlog soon passes, and is no reason to throw a long prefill away.
-        WaitReason::Refused { is_full: false, .. } if newcomer.is_admitted && is_long => None,
-        WaitReason::Refused { is_full, .. } => {
-            (is_full && !newcomer.is_admitted || is_impatient).then_some(busy)
-        }
+        WaitReason::Refused { .. } => is_impatient.then_some(busy),
         WaitReason::Slow(_) | WaitReason::Repair(..) if !newcomer.is_admitted => {
             let is_too_late = newcomer.prefill < SHORT_PREFILL
                 && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
@@ -82,7 +80,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         // Adverts can make a prompt look shorter than it is. If nothing has held it up, asking again would only end the same way.
         WaitReason::Slow(_) | WaitReason::Repair(..) => {
             let may_be_long = newcomer.prefill >= SHORT_PREFILL || newcomer.max_queue >= LATEST_REFUSAL;
-            let is_seen_through = is_long || may_be_long && !newcomer.is_held_up;
+            let is_seen_through = may_be_long && !newcomer.is_held_up;
             (is_last_chance && !is_seen_through).then_some(busy)
         }
     }
@@ -124,7 +122,16 @@ mod tests {
         assert!(
             refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: false }, 1, false)).is_none()
         );
-        assert!(refusal(newcomer(WaitReason::Hole(BLOCKS), 40, true)).is_none());
+        let hole = WaitReason::Hole(BLOCKS);
+        assert!(
+            (0..600).all(|waited| refusal(newcomer(hole, waited, true)).is_none()),
+            "nor one that meets a hole"
+        );
+        assert!(refusal(newcomer(hole, 28, false)).is_some());
+        assert!(
+            refusal(Newcomer { prefill: seconds(2), compute: seconds(2), ..newcomer(hole, 28, true) })
+                .is_some()
+        );
         let backlog = WaitReason::Refused { blocks: BLOCKS, is_full: false };
         assert!(
             refusal(newcomer(backlog, 28, true)).is_none() && refusal(newcomer(backlog, 28, false)).is_some()
