@@ -4,14 +4,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 
 ## Open: 35
 
+- [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
+- [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
-- [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
-- [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
 - [K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand](k4-public-founder-s-router.md)
@@ -37,11 +36,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
+- [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 297
+## Fixed: 308
 
+- [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
+- [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
@@ -166,8 +168,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
+- [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
+- [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
@@ -182,6 +187,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K10b. Peers gave up the KV caches of sessions beyond a cut](k10b-peers-move-during-a-cut.md)
 - [K10c. A warm replica beyond a cut was thrown away](k10c-an-orphan-beyond-a-cut-is-dropped.md)
 - [K10. In the simulator, far connections were slow for seconds after a short cut](k10d-a-short-cut-leaves-connections-slow.md)
+- [K10e. After a heal, a client took the cut that had ended for one between its peers](k10e-a-healed-cut-is-bridged.md)
+- [K10f. A session that waited for a replay kept a target that had lost a hop](k10f-a-broken-target-is-kept.md)
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K12d. A repair waited out the dial of a dead replacement](k12d-a-repair-waits-out-a-dial.md)
@@ -212,6 +219,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
+- [A call in GLM-4.7's format was not returned as a call](model-calls-not-learnt.md)
+- [An answer ran on past an end token that only the tokenizer named](model-end-token-of-tokenizer.md)
 - [A stranger's name could open the fence by being near at first](model-fence-set-by-the-first-address.md)
 - [A checkpoint's other settings for picking tokens were ignored](model-generation-settings-ignored.md)
 - [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
@@ -302,6 +311,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
+- [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
 - [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
 - [S1b. Invented holders could still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
@@ -326,6 +336,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13e. A crowd that came in person once was passed on for minutes](s13e-a-crowd-that-calls-once.md)
 - [S13f. A crowd on one machine could have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
 - [S13g. A crowd that was gossiped about and then called once was passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
+- [Statuses that crossed a later spec held a migration up, or brought a needless bridge](scale-stale-statuses.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)

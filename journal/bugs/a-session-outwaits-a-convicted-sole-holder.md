@@ -9,7 +9,8 @@ sole holder, so the session never uses it again. Convictions belong to a session
 
 **Tried.** With a pardon, the peer need only ignore the second test to be trusted again.
 
-**Test.** Those seeds. `a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again` in `crates/protocol/tests/strangers/sole_holders.rs` guards the rule.
+**Test.** `a_sole_holder_that_has_recovered_serves_the_session_that_caught_it_before_a_newer_one` in `crates/protocol/tests/strangers/sole_holders.rs` is expected to fail.
+`a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again` before it guards the rule.
 
 **Cost.** None.
 

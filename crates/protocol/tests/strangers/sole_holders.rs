@@ -288,6 +288,26 @@ fn a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again() {
     );
 }
 
+// Known issue: journal/bugs/a-session-outwaits-a-convicted-sole-holder.md
+#[test]
+#[should_panic(expected = "only the newer session was served")]
+fn a_sole_holder_that_has_recovered_serves_the_session_that_caught_it_before_a_newer_one() {
+    let mut swarm = with_liar(&[BACK, BACK], ALL);
+    let older = ask_while(&mut swarm, by_default(), &[Lie::FailsKnownAnswers], {
+        let mut has_lied = false;
+        move |swarm, _, envelope| {
+            let is_answer = matches!(envelope, Envelope { from: LIAR, message: Message::Answers { .. }, .. });
+            let is_honest = is_answer && std::mem::replace(&mut has_lied, true);
+            if is_honest {
+                swarm.deliver(envelope.clone());
+            }
+            !is_honest
+        }
+    });
+    ask(&mut swarm, by_default(), &[]).is_right_but_for(&[FRONT]);
+    assert!(older.is_right, "only the newer session was served");
+}
+
 #[test]
 fn a_request_that_fits_a_sole_holder_twice_is_served_beside_a_liar_and_a_longer_one_is_told_the_limit() {
     let [fits, too_long] = [512, 513].map(|positions| {
