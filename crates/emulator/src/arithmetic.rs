@@ -73,7 +73,16 @@ fn floats(name: &str) -> Option<Function> {
         "cvt.rn.f32.s32" => |a: i32| a as f32,
         "cvt.rni.s32.f32" => |a: f32| a.round_ties_even() as i32,
         "cvt.rzi.s32.f32" => |a: f32| a as i32,
+        // No PTX has these. They are what a faulty compiler makes of it.
+        "add.flushed.f32" => |a: f32, b: f32| flush(flush(a) + flush(b)),
+        "mul.flushed.f32" => |a: f32, b: f32| flush(flush(a) * flush(b)),
+        "fma.flushed.f32" => |a: f32, b: f32, c: f32| flush(flush(a).mul_add(flush(b), flush(c))),
+        "cvt.flushed.f16.f32" => |a: f32| f16::from_f32(if a.abs() < f16::MIN_POSITIVE.to_f32() { a * 0.0 } else { a }).to_bits(),
     }
+}
+
+fn flush(value: f32) -> f32 {
+    if value.is_subnormal() { value * 0.0 } else { value }
 }
 
 fn integers(name: &str) -> Option<Function> {

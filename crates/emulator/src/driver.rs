@@ -2,7 +2,7 @@
 #![allow(unsafe_code, reason = "they are C functions, and callers must pass what NVIDIA's manual says")]
 
 use crate::memory::Memory;
-use crate::ptx::{self, Kernel};
+use crate::ptx::{self, Kernel, Operation};
 use crate::warp;
 use std::ffi::{CStr, c_char};
 use std::sync::{LazyLock, Mutex, MutexGuard};
@@ -30,6 +30,21 @@ fn has_fault(fault: &str) -> bool {
     env::var_os("EMULATOR_FAULT")
         .and_then(|file| fs::read_to_string(file).ok())
         .is_some_and(|it| it.trim() == fault)
+}
+
+fn miscompile(ptx: &str) -> String {
+    let flushed: &[&str] = match () {
+        () if has_fault("flushes floats") => &["add.rn.f32", "mul.rn.f32", "fma.rn.f32"],
+        () if has_fault("flushes halves") => &["cvt.rn.f16.f32"],
+        () => &[],
+    };
+    flushed.iter().fold(ptx.into(), |ptx, name| ptx.replace(name, &name.replace(".rn.", ".flushed.")))
+}
+
+/// Some software drivers end a loop after so many turns. This one does so in products, where only long rows come that far.
+fn most_turns(kernel: &Kernel) -> usize {
+    let is_product = || kernel.code.iter().any(|it| matches!(it.operation, Operation::Multiply(_)));
+    if has_fault("cuts loops") && is_product() { 24 } else { usize::MAX }
 }
 
 fn fail(code: i32, problem: impl std::fmt::Display) -> i32 {
@@ -102,7 +117,7 @@ calls! {
     }
 
     fn cuModuleLoadData(module: *mut *const Vec<Kernel>, text: *const c_char) -> Status {
-        let kernels = ptx::parse(&CStr::from_ptr(text).to_string_lossy()).map_err(|it| fail(INVALID_PTX, it))?;
+        let kernels = ptx::parse(&miscompile(&CStr::from_ptr(text).to_string_lossy())).map_err(|it| fail(INVALID_PTX, it))?;
         *module = Box::into_raw(Box::new(kernels));
         Ok(())
     }
@@ -166,7 +181,7 @@ calls! {
             return Err(fail(INVALID_VALUE, format_args!("{} got {x}×{y}×{z} blocks of {threads}", kernel.name)));
         }
         let mut argument = slice::from_raw_parts(*arguments, kernel.argument_bytes).to_vec();
-        let result = warp::launch(kernel, [x, y, z], &mut argument, &mut memory());
+        let result = warp::launch(kernel, [x, y, z], &mut argument, &mut memory(), most_turns(kernel));
         result.map_err(|problem| illegal(format!("{}: {problem}", kernel.name)))
     }
 }

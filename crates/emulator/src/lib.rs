@@ -8,6 +8,7 @@
 //!
 //! - `EMULATOR_MEMORY`: the device's bytes of memory.
 //! - `EMULATOR_FAULT`: a file that says, at any time, what is wrong with the device: `absent`, `lost`, `full` or `inexact`.
+//!   Its compiler may be wrong too: `flushes floats`, `flushes halves` or `cuts loops`.
 
 mod arithmetic;
 mod driver;

@@ -11,12 +11,15 @@ pub fn launch(
     grid: [u32; 3],
     argument: &mut [u8],
     global: &mut Memory,
+    most_turns: usize,
 ) -> Result<(), String> {
     let mut warps = Vec::from_iter((0..kernel.threads / 32).map(|index| Warp::new(kernel, index)));
     let [x, y, z] = grid;
     for block in 0..x * y * z {
         let mut spaces = Spaces { argument, shared: vec![FRESH; kernel.shared_bytes], global };
-        warps.iter_mut().for_each(|warp| warp.begin([block % x, block / x % y, block / x / y, x, y, z]));
+        warps
+            .iter_mut()
+            .for_each(|warp| warp.begin([block % x, block / x % y, block / x / y, x, y, z], most_turns));
         while warps.iter().any(|warp| !warp.strands.is_empty()) {
             warps.iter_mut().try_for_each(|warp| warp.run(kernel, &mut spaces))?;
         }
@@ -36,6 +39,8 @@ struct Warp {
     registers: Vec<Lanes>,
     /// The lanes that have not returned.
     strands: Vec<Strand>,
+    /// How often it may still branch backwards.
+    turns_left: usize,
 }
 
 /// Lanes that are at the same instruction.
@@ -50,10 +55,11 @@ impl Warp {
         let mut registers = vec![[0; 32]; kernel.registers];
         registers[0] = std::array::from_fn(|lane| (index * 32 + lane) as u64);
         kernel.constants.iter().for_each(|&(register, value)| registers[register] = [value; 32]);
-        Warp { registers, strands: Vec::new() }
+        Warp { registers, strands: Vec::new(), turns_left: 0 }
     }
 
-    fn begin(&mut self, block_and_grid: [u32; SPECIAL.len() - 1]) {
+    fn begin(&mut self, block_and_grid: [u32; SPECIAL.len() - 1], most_turns: usize) {
+        self.turns_left = most_turns;
         self.registers[1..].iter_mut().zip(block_and_grid).for_each(|(lanes, it)| lanes.fill(it.into()));
         self.strands.push(Strand { at: 0, lanes: ALL_LANES });
     }
@@ -73,7 +79,13 @@ impl Warp {
                 each(lanes).filter(passes).map(|lane| 1 << lane).sum()
             });
             match instruction.operation {
+                Operation::Branch(target)
+                    if target <= at && instruction.guard.is_some() && self.turns_left == 0 =>
+                {
+                    self.join(at + 1, lanes)
+                }
                 Operation::Branch(target) => {
+                    self.turns_left = self.turns_left.saturating_sub((target <= at).into());
                     self.join(target, active);
                     self.join(at + 1, lanes & !active);
                 }
@@ -228,7 +240,7 @@ mod tests {
         );
         let mut memory = Memory::default();
         let address = memory.allocate(128);
-        launch(&parse(&ptx)?[0], [1; 3], &mut address.to_le_bytes(), &mut memory)?;
+        launch(&parse(&ptx)?[0], [1; 3], &mut address.to_le_bytes(), &mut memory, usize::MAX)?;
         Ok(memory.bytes(address, 128)?.to_vec())
     }
 

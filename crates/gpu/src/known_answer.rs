@@ -1,5 +1,6 @@
 //! What a GPU must get right before it serves: a miniature of the model, in the model's own formats, through every kernel that
-//! the model can come to use. The answers are the CPU's, which has known answers of its own.
+//! the model can come to use; subnormal numbers; and sums of the model's full widths.
+//! The answers are the CPU's, which has known answers of its own.
 //!
 //! Tests show that the PTX is right. This checks what they cannot: the driver's compiler, and the chip.
 
@@ -10,8 +11,9 @@ use crate::kernels::Kernels;
 use crate::plan::Plan;
 use crate::random::RandomWeights;
 use crate::tiling::Tiling;
+use relay_kernels::Format;
 use relay_model::device::{
-    self, Config, DeviceCache, DeviceError, DeviceLane, FeedForwardConfig, Formats, Projection, Source,
+    self, Config, DeviceCache, DeviceError, DeviceLane, FeedForwardConfig, Formats, Projection, Shape, Source,
 };
 use relay_model::{Lane, Part, question};
 use std::sync::Arc;
@@ -21,6 +23,12 @@ const CALLS: [(Tiling, usize); 5] =
     [(Tiling::Wide, 7), (Tiling::Rows16, 13), (Tiling::Rows32, 19), (Tiling::Bulk, 33), (Tiling::Deep, 1)];
 /// Two superblocks.
 const WIDTH: usize = 512;
+/// Rows of these sizes meet subnormals: as normed values, as squares, and as 16-bit keys and values.
+const FAINT: [f32; 3] = [1e-42, 1e-20, 1e-8];
+/// More than a tile's.
+const WIDE_OUTPUTS: usize = 19;
+
+type Call = (Tiling, Vec<f32>);
 
 pub fn check(kernels: &Arc<Kernels>, plan: &Plan) -> Result<()> {
     let shape = &plan.shape;
@@ -33,23 +41,51 @@ pub fn check(kernels: &Arc<Kernels>, plan: &Plan) -> Result<()> {
         check_block(&Engine::new(kernels.clone(), config.clone()), &config, &weights)?;
     }
     if plan.takes(Part::Ends) {
-        let config = miniature(&shape.config, 0);
-        let weights = RandomWeights {
-            tensors: config.head_tensors(),
-            formats: Formats::from([("output.weight".into(), shape.head)]),
-        };
-        check_head(&Engine::new(kernels.clone(), config.clone()), &config, &weights)?;
+        check_head(kernels, &miniature(&shape.config, 0), shape.head, calls())?;
+    }
+    // Quantised products round their inputs, and so hide what the norm has made of the smallest.
+    check_head(kernels, &miniature(&shape.config, 0), Format::F32, [faint_call()])?;
+    // A head is a norm and one product, which are all the sums that grow with a model's widths.
+    for (width, format) in wide_matrices(plan) {
+        let config = Config { width, vocabulary: WIDE_OUTPUTS, ..miniature(&shape.config, 0) };
+        let calls = CALLS.map(|(tiling, count)| (tiling, question(count.min(2) * width).collect()));
+        check_head(kernels, &config, format, calls)?;
     }
     Ok(())
+}
+
+/// The rows for each of [`CALLS`], after the faint ones. Attention to any others would drown those.
+fn calls() -> Vec<Call> {
+    let mut inputs = question(usize::MAX);
+    let usual = CALLS.map(|(tiling, count)| (tiling, inputs.by_ref().take(count * WIDTH).collect()));
+    [faint_call()].into_iter().chain(usual).collect()
+}
+
+fn faint_call() -> Call {
+    (Tiling::Wide, FAINT.iter().flat_map(|scale| question(WIDTH).map(move |value| value * scale)).collect())
+}
+
+/// The inputs and the format of each kind of matrix on the GPU whose rows are longer than the miniature's.
+fn wide_matrices(plan: &Plan) -> Vec<(usize, Format)> {
+    let Shape { config, blocks, head, .. } = &plan.shape;
+    let of_blocks = plan.kinds().into_iter().flat_map(|index| {
+        let matrices = config.layer_tensors(index).into_iter().filter(|tensor| tensor.is_matrix);
+        matrices.map(move |tensor| (tensor.inputs(), blocks[usize::from(index)][&tensor.name]))
+    });
+    let mut kinds = Vec::new();
+    for kind in of_blocks.chain(plan.takes(Part::Ends).then_some((config.width, *head))) {
+        if kind.0 > WIDTH && !kinds.contains(&kind) {
+            kinds.push(kind);
+        }
+    }
+    kinds
 }
 
 fn check_block(engine: &Engine, config: &Config, weights: &RandomWeights) -> Result<()> {
     let (known, block) =
         (device::cpu_block(config, 0, weights), Block::load(&engine.kernels.gpu, config.layers[0], weights)?);
     let (mut known_cache, mut cache) = (known.new_cache(), DeviceCache::default());
-    let mut inputs = question(usize::MAX);
-    for (tiling, count) in CALLS {
-        let mut rows = Vec::from_iter(inputs.by_ref().take(count * WIDTH));
+    for (tiling, mut rows) in calls() {
         let mut answer = rows.clone();
         known.forward(&mut [Lane { cache: &mut known_cache, rows: &mut answer }]);
         engine.forward(
@@ -62,16 +98,22 @@ fn check_block(engine: &Engine, config: &Config, weights: &RandomWeights) -> Res
     Ok(())
 }
 
-fn check_head(engine: &Engine, config: &Config, weights: &RandomWeights) -> Result<()> {
-    let head = Head::load(&engine.kernels.gpu, &weights.vector("output_norm"), weights, "output")?;
-    CALLS.into_iter().try_for_each(|(tiling, count)| {
-        let rows = Vec::from_iter(question(count * WIDTH));
-        expect(
-            engine,
-            "the head",
-            &engine.logits(&head, &rows, Some(tiling))?,
-            &device::cpu_logits(config, weights, &rows),
-        )
+fn check_head(
+    kernels: &Arc<Kernels>,
+    config: &Config,
+    format: Format,
+    calls: impl IntoIterator<Item = Call>,
+) -> Result<()> {
+    let weights = RandomWeights {
+        tensors: config.head_tensors(),
+        formats: Formats::from([("output.weight".into(), format)]),
+    };
+    let engine = Engine::new(kernels.clone(), config.clone());
+    let head = Head::load(&kernels.gpu, &weights.vector("output_norm"), &weights, "output")?;
+    let part = format!("rows of {} {format:?} weights", config.width);
+    calls.into_iter().try_for_each(|(tiling, rows)| {
+        let known = device::cpu_logits(config, &weights, &rows);
+        expect(&engine, &part, &engine.logits(&head, &rows, Some(tiling))?, &known)
     })
 }
 

@@ -84,7 +84,8 @@ impl Plan {
     }
 
     pub(crate) fn modules(&self) -> BTreeSet<Module> {
-        let mut modules = BTreeSet::from([Module::Rows]);
+        // The known answers need floats, whatever the model's formats.
+        let mut modules = BTreeSet::from([Module::Rows, Module::Floats]);
         modules.extend(Layout::of(self.shape.head).map(|layout| layout.module));
         for index in self.kinds().into_iter().map(usize::from) {
             modules.insert(Module::Attention);

@@ -158,6 +158,13 @@ fn every_format_gives_the_known_answers_in_every_tiling() {
 }
 
 #[test]
+fn a_wide_model_gives_the_known_answers() {
+    let formats = [Format::Q8_0, Format::BF16];
+    let shape = shape(33 * 256 + 96, attention(2, 1, 128), FeedForwardConfig::Dense(256), &formats);
+    Backend::start(gpu(), Plan::new(shape)).unwrap();
+}
+
+#[test]
 fn a_head_is_exact_where_its_warps_share_the_inputs_unevenly() {
     for format in formats() {
         // Beyond what one block stages for the norm. Where the format allows it, the last superblock is partial.

@@ -10,11 +10,12 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::{Node, Process, Swarm, relay, status};
-use crate::tiny::{Gguf, Q4_1};
+use crate::tiny::{Gguf, Q4_1, Q4_K, number};
 
 const GPU: &str = "Emulated GPU";
 /// So that a fault lands in the middle of an answer.
 const SLOW: &str = "--step-ms 10";
+const ONE_TOKEN: &str = r#"{"prompt":[1],"max_tokens":1}"#;
 
 /// A machine with a GPU, and a model on its disk.
 struct Machine {
@@ -139,6 +140,32 @@ fn a_gpu_that_differs_in_one_bit_never_serves() {
     Process::start(&mut machine.relay("serve --device cuda")).expect_error(1, &[complaint]);
     let (offer, said) = machine.offer("--quiet", 1 << 30);
     assert!(offer["device"] == "CPU" && said.contains(complaint), "{offer} {said}");
+}
+
+#[test]
+fn a_gpu_that_flushes_subnormals_never_serves() {
+    let machine = Machine::with(&models::llama());
+    for fault in ["flushes floats", "flushes halves"] {
+        machine.suffer(fault);
+        machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong"]);
+    }
+}
+
+#[test]
+fn a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model() {
+    let mut gguf = models::llama();
+    let inner = 34 * 256;
+    gguf.metadata.insert("llama.feed_forward_length", number(inner as u32));
+    for block in 0..3 {
+        gguf.add(&format!("blk.{block}.ffn_gate"), Q4_K, &[256, inner]);
+        gguf.add(&format!("blk.{block}.ffn_up"), Q4_K, &[256, inner]);
+        gguf.add(&format!("blk.{block}.ffn_down"), Q4_K, &[inner, 256]);
+    }
+    let [narrow, wide] = [&models::llama(), &gguf].map(Machine::with);
+    wide.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+    [&narrow, &wide].iter().for_each(|machine| machine.suffer("cuts loops"));
+    narrow.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+    wide.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong", "rows of 8704"]);
 }
 
 #[test]
