@@ -299,7 +299,7 @@ fn a_sole_holder_that_has_recovered_serves_the_session_that_caught_it_before_a_n
             let is_answer = matches!(envelope, Envelope { from: LIAR, message: Message::Answers { .. }, .. });
             let is_honest = is_answer && std::mem::replace(&mut has_lied, true);
             if is_honest {
-                swarm.deliver(envelope.clone());
+                swarm.deliver(Envelope { message: envelope.message.clone(), ..*envelope });
             }
             !is_honest
         }
