@@ -40,9 +40,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 308
+## Fixed: 310
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
+- [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
@@ -168,6 +169,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)

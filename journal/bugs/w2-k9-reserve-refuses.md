@@ -9,7 +9,7 @@ replay the fullest holder's sessions in time. One thin block so closed every cha
 which rightly keep room for each other's sessions, newcomers were refused at once, although peers moved there 10 s later.
 
 **Fix.** That reserve sets in as the whole swarm's fill goes from 32.5 to 37.5%, beyond which not every session has room for a standby (`membership/fullness.rs`).
-Below that, a newcomer that finds no room in a block with under 70% of the mean block's cache waits up to 14 s for peers to move there.
+Below that, a newcomer that finds no room in a block with under 70% of the mean block's room waits up to 14 s for peers to move there.
 
 Each world has `real_transport`. The last two have an eighth of their scenario's peers and 36 blocks. They are fuller than 37.5%, so they differ by chance alone.
 

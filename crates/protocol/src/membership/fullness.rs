@@ -7,7 +7,7 @@ use crate::{Advert, Span};
 
 /// A swarm becomes full as the share of its KV cache that is in use crosses this range. Beyond it, not every session has room for a standby.
 const BECOMING_FULL: RangeInclusive<f32> = STANDBYS_FILL / 2.0 - 0.05..=STANDBYS_FILL / 2.0;
-/// A block is thin if it has less than this share of the mean block's KV cache.
+/// A block is thin if it has less than this share of the mean block's room for newcomers.
 const THIN: f32 = 0.7;
 
 /// How full a swarm of these `peers` is, from 0 to 1.
@@ -22,10 +22,27 @@ pub(crate) fn fullness<'a>(peers: impl Iterator<Item = &'a Advert>) -> f32 {
 
 /// Whether one of `blocks` is thin, in a swarm of these `peers` that has room, and serves `all` blocks.
 pub(crate) fn is_only_thin(peers: &[&Advert], blocks: Span, all: Span) -> bool {
-    let cache = |blocks: Span| {
-        let share = |it: &&Advert| f32::from(it.span.intersect(blocks).len()) * it.cache_positions as f32;
-        peers.iter().map(share).sum::<f32>() / f32::from(blocks.len())
+    // Holders admit only what would fit without the largest of them, and placement goes by that too.
+    let room = |block: u16| {
+        let caches = peers.iter().filter(|it| it.span.contains(block)).map(|it| it.cache_positions as f32);
+        caches.clone().sum::<f32>() - caches.fold(0.0, f32::max)
     };
-    let least = THIN * cache(all);
-    fullness(peers.iter().copied()) < 1.0 && blocks.blocks().any(|at| cache(Span::new(at, at + 1)) < least)
+    let least = || THIN * all.blocks().map(room).sum::<f32>() / f32::from(all.len());
+    fullness(peers.iter().copied()) < 1.0 && blocks.blocks().map(room).fold(f32::INFINITY, f32::min) < least()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_whose_cache_is_mostly_one_holder_s_is_thin() {
+        let (front, back) = (Span::new(0, 4), Span::new(4, 8));
+        let holders = [4000, 2000, 2000].map(|cache| (front, cache)).into_iter().chain([(back, 1000); 10]);
+        let advert =
+            |(name, (span, cache_positions))| Advert { cache_positions, ..Advert::idle(name, span, 1.0) };
+        let adverts: Vec<_> = (0..).zip(holders).map(advert).collect();
+        let is_thin = |blocks| is_only_thin(&Vec::from_iter(&adverts), blocks, Span::new(0, 8));
+        assert_eq!([front, back].map(is_thin), [true, false]);
+    }
 }
