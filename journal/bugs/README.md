@@ -40,7 +40,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 297
+## Fixed: 301
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
@@ -166,6 +166,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
+- [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
@@ -212,6 +214,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
+- [A call in GLM-4.7's format was not returned as a call](model-calls-not-learnt.md)
+- [An answer ran on past an end token that only the tokenizer named](model-end-token-of-tokenizer.md)
 - [A stranger's name could open the fence by being near at first](model-fence-set-by-the-first-address.md)
 - [A checkpoint's other settings for picking tokens were ignored](model-generation-settings-ignored.md)
 - [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
