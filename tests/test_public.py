@@ -54,14 +54,14 @@ class Answer:
         body |= {"stream": True, "stream_options": {"include_usage": True}}
         url = gateway.latest("ready")["http"] + "/v1/completions"
         lines = gateway.machine.run(sys.executable, "-c", POST, url, input=json.dumps(body)).splitlines()
-        assert "data: [DONE]" in lines, lines[-3:]
         self.notices = [json.loads(line[1:]) for line in lines if line.startswith(":")]
         *chunks, last = [json.loads(line[5:]) for line in lines if line.startswith("data: {")]
         self.tokens = [token for chunk in chunks for token in chunk["choices"][0]["token_ids"]]
-        self.unverified = chunks[-1].get("unverified_blocks")
-        self.cached = last["usage"]["prompt_tokens_details"]["cached_tokens"]
-        self.expected = reference(prompt, max_tokens, last["model"], **SAMPLING)
-        self.is_exact = {"tokens": self.tokens, "digest": chunks[-1]["digest"]} == self.expected
+        assert chunks, last
+        self.unverified, self.error = chunks[-1].get("unverified_blocks"), last.get("error")
+        self.cached = None if self.error else last["usage"]["prompt_tokens_details"]["cached_tokens"]
+        self.expected = reference(prompt, max_tokens, chunks[-1]["model"], **SAMPLING)
+        self.is_exact = not self.error and {"tokens": self.tokens, "digest": chunks[-1]["digest"]} == self.expected
 
     def events(self, name):
         return [notice for notice in self.notices if notice["event"] == name]
@@ -85,12 +85,17 @@ def start_liar(world, user, blocks):
 def a_liar_in_the_route_changes_tokens_only_with_no_verify(world):
     # It takes this many blocks for wrong rounding to change a token soon.
     user = found(world, model="seeded:96")
+    liar = start_liar(world, user, "0..96")
+    alone = Answer(gateway_on(world, user, "--no-verify"), max_tokens=400)
+    assert len(alone.tokens) == 400 and alone.tokens != alone.expected["tokens"]
     honest = [world.type(world.internet.server(), f"serve --blocks 0..96 --step-ms 0.2 {world.flags}") for _ in range(2)]
     world.until_served(user, honest)
-    liar = start_liar(world, user, "0..96")
 
     fooled = Answer(gateway_on(world, user, "--no-verify"), max_tokens=400)
     assert liar in fooled.first_route() and fooled.tokens != fooled.expected["tokens"]
+    assert fooled.tokens == alone.tokens[: len(fooled.tokens)]
+    # If it happens to replay its tokens on an honest peer, an ordinary session learns too late that it was lied to.
+    assert not fooled.error or "not to be trusted" in fooled.error["message"]
     answer = Answer(gateway_on(world, user), max_tokens=400)
     assert liar in answer.first_route() and answer.is_exact and not answer.unverified
     assert [event["peer"] for event in answer.events("liar")] == [liar]
