@@ -98,7 +98,8 @@ def a_liar_in_the_route_changes_tokens_only_with_no_verify(world):
     assert not fooled.error or "not to be trusted" in fooled.error["message"]
     answer = Answer(gateway_on(world, user), max_tokens=400)
     assert liar in answer.first_route() and answer.is_exact and not answer.unverified
-    assert [event["peer"] for event in answer.events("liar")] == [liar]
+    # A session that waits for holders lets a liar take the test again, and so may name it twice.
+    assert {event["peer"] for event in answer.events("liar")} == {liar}
 
 
 def a_swarm_is_public_also_to_those_who_join_it_on_loopback(world):
