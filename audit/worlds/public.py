@@ -75,6 +75,24 @@ async def sole(w: World) -> None:
 
 
 @world
+async def reloading(w: World) -> None:
+    """With no flags, on two holders of all blocks. One lies while the other restarts, and new clients keep coming."""
+    weights = Weights(w.relay, w.model, f"{w.folder}/weights")
+    w.verify_by_default()
+    await w.bootstrap()
+    liar, honest = await w.tiles(12, 2, step=2)
+    await sleep(8)
+    restart = w.spawn(w.harm("restart", [honest], 3))
+    cure = await lie(w, weights, liar, 3)
+    while not restart.done():
+        w.spawn(w.generate("desk0", w.ask(10), "newcomer"))
+        await sleep(0.3)
+    cure()
+    await w.peer("third", (0, 12), step=2)
+    await w.finish(30)
+
+
+@world
 async def cramped(w: World) -> None:
     """With no flags, on two holders of all blocks. One has room for every caller, and the other for a few."""
     w.verify_by_default()
