@@ -24,6 +24,19 @@ was spread over four files. None of it could be tested without a swarm.
 - **Only a `mod.rs` sends messages.** That was the plan. A pipeline's glue alone is 1,000 lines, so it would have been the old file again. The glue is split by direction instead: what happens, and what is done about it.
 - **Parts return lists of messages.** That would free `pipeline/replicas.rs` and `server/replica/` of the outbox too. It was not tried: the order of messages is part of every history, and a list costs an allocation for each step.
 
+## Seams for copies and drafts
+
+Both change which rows a replica may get, and that was decided in several files of `client/pipeline`. Again no history changed.
+
+| was | is |
+| --- | --- |
+| the pipeline's glue held outputs, saved inputs and the ring | `pipeline/flow.rs` owns them, and alone says what a replica is sent. The fixes of K1e and K1f were then one function in it |
+| `spec.rs`, `server/mod.rs`, `server/replica/mod.rs` and `client/shared.rs` had several jobs each | a file for each job |
+| `use crate::*` | each file names what it uses |
+| `limits.rs` had constants that one file uses | those are at the top of that file, and 80 are left |
+
+Two seams are still to be cut before drafts: a name for a step of several rows, and a commit point in the log.
+
 ## Import cycles in the other crates
 
 Nearly all were one pattern: a module defined a type that its own parts needed, such as the gateway's `App` and `Options`, the network's `Behaviour`,
