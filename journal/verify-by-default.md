@@ -16,6 +16,8 @@ A fallback is only as safe as this count, since a liar that is left alone is unc
 
 At first a peer's word that it was loading took it out too. A check with real processes killed two honest holders of three and started them again, and the liar was trusted
 while they loaded. So a peer that has been seen to serve a block now counts while it loads that block.
+That left out clients that started during the load, and 22 of 22 trusted the liar. Counting every loading peer would stall a sole holder's sessions for all of a newcomer's download,
+which can take hours. So a peer that has run before says so in its advert, as `Returning`, for at most 240 s.
 
 A peer leaves the census on its own signed word, or once it is out of the table and has not answered for an advert's lifetime, 240 s. So a session survives
 while every block has a live holder, but not always within 10 s. When one of two holders left, the pause was 67 to 82 ms. When it crashed, it was 241 s, within

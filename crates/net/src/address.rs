@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn our_peer_ids_are_libp2p_s() {
         let identity = Identity::random();
-        let theirs = libp2p::identity::PublicKey::from(identity.0.public()).to_peer_id();
+        let theirs = libp2p::identity::PublicKey::from(identity.keys.public()).to_peer_id();
         assert_eq!(peer_id(identity.id()), theirs);
         assert_eq!(node_id(&theirs), Some(identity.id()));
     }

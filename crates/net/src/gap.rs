@@ -25,9 +25,11 @@ impl Gap {
     /// `None` if the peers with these adverts serve every block.
     pub fn of(model: &Model, adverts: &[Arc<Advert>]) -> Option<Gap> {
         let blocks = model.info().blocks;
-        let has = |state, block| adverts.iter().any(|it| it.state == state && it.span.contains(block));
-        let unheld = Vec::from_iter((0..blocks).filter(|&block| !has(PeerState::Serving, block)));
-        let loading = unheld.iter().filter(|&&block| has(PeerState::Loading, block)).count() as u16;
+        let has = |is: fn(PeerState) -> bool, block| {
+            adverts.iter().any(|it| is(it.state) && it.span.contains(block))
+        };
+        let unheld = Vec::from_iter((0..blocks).filter(|&block| !has(|it| it == PeerState::Serving, block)));
+        let loading = unheld.iter().filter(|&&block| has(PeerState::is_loading, block)).count() as u16;
         let unheld = unheld.len() as u16;
         (unheld > 0).then(|| Gap {
             unheld,

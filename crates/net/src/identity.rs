@@ -16,17 +16,24 @@ const CHECK_FILE: &str = "identity.key.check";
 
 /// The key that a node proves itself and signs its adverts with.
 #[derive(Clone, Debug)]
-pub struct Identity(pub(crate) Keypair);
+pub struct Identity {
+    pub(crate) keys: Keypair,
+    /// Whether it was read from a folder, and so has been used before.
+    pub(crate) is_reused: bool,
+}
 
 impl Identity {
     /// A new identity that is kept nowhere.
     pub fn random() -> Identity {
-        Identity(Keypair::generate())
+        Identity { keys: Keypair::generate(), is_reused: false }
     }
 
     /// The identity that has this secret key.
     pub fn from_secret(secret: [u8; 32]) -> Identity {
-        Identity(SecretKey::try_from_bytes(secret).expect("any 32 bytes are a key").into())
+        Identity {
+            keys: SecretKey::try_from_bytes(secret).expect("any 32 bytes are a key").into(),
+            is_reused: false,
+        }
     }
 
     /// Whether `dir` keeps an identity already.
@@ -56,7 +63,7 @@ impl Identity {
 
     /// Its public key.
     pub fn id(&self) -> NodeId {
-        NodeId(self.0.public().to_bytes())
+        NodeId(self.keys.public().to_bytes())
     }
 
     fn read(path: &Path, mut bytes: Vec<u8>) -> io::Result<Identity> {
@@ -74,28 +81,28 @@ impl Identity {
                 // In a folder that cannot be written, it goes unchecked.
                 Err(_) => drop(relay_disk::create(&check, &identity.id().0, Readers::Usual)),
             }
-            return Ok(identity);
+            return Ok(Identity { is_reused: true, ..identity });
         }
         let damaged = |_| io::Error::new(io::ErrorKind::InvalidData, "the file is damaged");
-        Keypair::try_from_bytes(&mut bytes).map(Identity).map_err(damaged)
+        Keypair::try_from_bytes(&mut bytes).map(|keys| Identity { keys, is_reused: true }).map_err(damaged)
     }
 
     fn create(dir: &Path, path: &Path) -> io::Result<Identity> {
         let identity = Identity::random();
         relay_disk::create_folder(dir, Readers::Usual)?;
-        relay_disk::create(path, &identity.0.to_bytes(), Readers::Owner)?;
+        relay_disk::create(path, &identity.keys.to_bytes(), Readers::Owner)?;
         Ok(identity)
     }
 
     fn replace(&self, path: &Path) -> io::Result<()> {
-        relay_disk::replace(path, &self.0.to_bytes(), Readers::Owner)
+        relay_disk::replace(path, &self.keys.to_bytes(), Readers::Owner)
     }
 }
 
 impl Keys for Identity {
     fn sign(&self, text: &[u8]) -> Signature {
         let mut signature = Signature::default();
-        signature.0.as_flattened_mut().copy_from_slice(&self.0.sign(text));
+        signature.0.as_flattened_mut().copy_from_slice(&self.keys.sign(text));
         signature
     }
 

@@ -103,6 +103,7 @@ impl Peer {
             cost,
             stride,
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            has_run_before: options.node.identity.is_reused,
         };
         let mut machine = relay_protocol::Peer::new(Time::ZERO, config);
         if others.is_some() {

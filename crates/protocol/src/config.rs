@@ -51,6 +51,8 @@ pub struct PeerConfig {
     pub stride: u16,
     /// The wall clock at [`Time::ZERO`](crate::Time::ZERO), in ms. It only orders this peer's own adverts.
     pub started_ms: u64,
+    /// Whether it has run under this id before, and so replaces an advert by which it may have held blocks.
+    pub has_run_before: bool,
 }
 
 /// Which blocks a peer may hold.

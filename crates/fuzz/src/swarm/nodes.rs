@@ -342,6 +342,7 @@ impl Node {
                 cost: Cost { step_ms, position_ms: POSITION_MS, ..Cost::default() },
                 stride: 1,
                 started_ms: 1,
+                has_run_before: false,
             };
             Role::Peer(Box::new(Peer::new(now, config)))
         };

@@ -95,7 +95,16 @@ impl Offer {
     /// All that the software is told of a peer's machine.
     pub fn peer_config(&self, node: NodeConfig, own: Contact, started_ms: u64) -> PeerConfig {
         let (Offer { holding, cache_positions, .. }, cost) = (*self, self.claimed_cost());
-        PeerConfig { node, address: own.address, holding, cache_positions, cost, stride: 1, started_ms }
+        PeerConfig {
+            node,
+            address: own.address,
+            holding,
+            cache_positions,
+            cost,
+            stride: 1,
+            started_ms,
+            has_run_before: false,
+        }
     }
 }
 

@@ -41,7 +41,7 @@ impl Signed {
 
     pub fn dated(identity: &Identity, advert: Arc<Advert>, signed_s: u64) -> Signed {
         let mut bytes = postcard::to_stdvec(&(&*advert, signed_s)).expect("adverts always encode");
-        bytes.extend(identity.0.sign(&[DOMAIN, &bytes].concat()));
+        bytes.extend(identity.keys.sign(&[DOMAIN, &bytes].concat()));
         Signed { advert, bytes: bytes.into(), source: SourceIp::default() }
     }
 

@@ -206,6 +206,7 @@ mod tests {
             cost: Default::default(),
             stride: 1,
             started_ms: 0,
+            has_run_before: false,
         };
         Signed::dated(&options.identity, Peer::new(Time::ZERO, config).advert().clone(), signed_s)
     }

@@ -2,7 +2,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
-use libp2p::identity::ed25519::SecretKey;
 use relay_protocol::Advert;
 
 use super::script;
@@ -17,7 +16,7 @@ const MOST_ENTRIES: usize = 4;
 const MOST_SKEW_S: u64 = 610;
 
 static OWNERS: LazyLock<[Identity; 2]> =
-    LazyLock::new(|| [1, 2].map(|byte| Identity(SecretKey::try_from_bytes([byte; 32]).unwrap().into())));
+    LazyLock::new(|| [1, 2].map(|byte| Identity::from_secret([byte; 32])));
 
 #[derive(Arbitrary)]
 struct Entry<'a> {

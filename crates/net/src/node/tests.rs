@@ -104,6 +104,7 @@ impl TestSwarm {
             cost: Default::default(),
             stride: 1,
             started_ms: 0,
+            has_run_before: false,
         };
         self.adverts.push(Advert::clone(relay_protocol::Peer::new(Time::ZERO, config).advert()));
         self.nodes.push(Some(

@@ -80,7 +80,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     dial_timeout: Duration,
     behaviour: impl FnOnce(CircuitParts) -> B,
 ) -> Swarm<B> {
-    let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.0.clone()));
+    let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.keys.clone()));
     let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
     let (circuits, relay) = circuit::client();
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.

@@ -30,7 +30,7 @@ impl Stranger {
     }
 
     pub async fn over(socket: impl Socket, identity: &Identity, dialed: bool) -> io::Result<Stranger> {
-        let noise = noise::Noise::new(&identity.0.clone().into());
+        let noise = noise::Noise::new(&identity.keys.clone().into());
         let (other, socket) = noise.shake_hands(negotiate(socket, "/noise", dialed).await?, dialed).await?;
         let socket = negotiate(socket, "/yamux/1.0.0", dialed).await?;
         Ok(Stranger { other, muxer: Muxer::start(socket, Session::new(dialed), None) })

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::{IndexedRandom, SliceRandom};
 use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, PARALLEL_REQUESTS, Part};
-use relay_protocol::{Advert, Contact, PeerState, Span};
+use relay_protocol::{Advert, Contact, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -187,7 +187,7 @@ impl Fetcher {
         parts.dedup();
         let holds = |advert: &Advert| {
             let held = self.checkpoint().parts_for(advert.span.start..advert.span.end);
-            advert.state != PeerState::Loading && held.iter().any(|part| parts.contains(part))
+            !advert.state.is_loading() && held.iter().any(|part| parts.contains(part))
         };
         adverts.shuffle(&mut rand::rng());
         adverts.sort_by_cached_key(|advert| (!holds(advert), !advert.span.is_empty()));

@@ -145,6 +145,7 @@ impl Swarm {
             cost: Cost { step_ms: 1.0, ..Cost::default() },
             stride: 1,
             started_ms: WALL_CLOCK_MS,
+            has_run_before: false,
         }
     }
 

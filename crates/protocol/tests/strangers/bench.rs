@@ -80,6 +80,7 @@ impl Bench {
             cost: Cost { step_ms, position_ms: 0.05, context_ms: 0.0 },
             stride,
             started_ms: 1_000_000,
+            has_run_before: false,
         };
         let mut bench = Bench {
             peer: Peer::new(Time::ZERO, config),

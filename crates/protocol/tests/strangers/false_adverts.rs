@@ -43,6 +43,7 @@ impl Pair {
             cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
             stride: 1,
             started_ms: 1_000_000,
+            has_run_before: false,
         };
         chooser.peer = Peer::new(chooser.now, config);
         let mut pair = Pair { chooser, other: Bench::holding(HONEST, Span::new(4, 8)) };

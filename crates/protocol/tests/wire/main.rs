@@ -27,7 +27,7 @@ fn every_message_has_its_golden_bytes() {
     let refusals = [Refusal::Full(Span::new(1, 2)), Refusal::Backlogged, Refusal::NotHeld, Refusal::Unknown];
     lines.extend([
         ("each Scope", encode(&[Scope::Home, Scope::Shard, Scope::Blocks(Span::new(1, 2))])),
-        ("each PeerState", encode(&[Loading, Serving, Draining, Gone])),
+        ("each PeerState", encode(&[Loading, Serving, Draining, Gone, Returning])),
         ("each Role", encode(&[Role::Active, Role::Standby])),
         ("each Class", encode(&[Decode, Repair, Prefill, Background])),
         ("each Refusal", encode(&refusals)),

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
 use relay_net::Report;
-use relay_protocol::PeerState;
 
 use crate::output::{Event, Output, count, ends};
 
@@ -30,7 +29,7 @@ impl Contribution {
 
     /// Tells of `report` if it is time to. A peer that is still joining or loading has nothing to tell.
     pub fn update(&mut self, report: Report) -> io::Result<()> {
-        let has_begun = report.advert.state != PeerState::Loading;
+        let has_begun = !report.advert.state.is_loading();
         self.note(report);
         if has_begun && self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
     }

@@ -292,7 +292,7 @@ impl View<'_> {
         match advert.state {
             PeerState::Serving if self.may_be_back(id) => Answer::Likely,
             _ if self.has_missed(now, id) => Answer::Missed,
-            PeerState::Loading => Answer::Unlikely,
+            PeerState::Loading | PeerState::Returning => Answer::Unlikely,
             // One that is leaving serves for as long as its connection lasts.
             PeerState::Gone if !self.detector.is_connected(now, id) => Answer::Unlikely,
             _ if self.detector.is_expecting(id) => Answer::Awaited,

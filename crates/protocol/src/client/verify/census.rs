@@ -87,7 +87,11 @@ impl Census {
                 }
                 known.held = match known.advert.state {
                     PeerState::Serving => known.advert.span,
-                    // It has restarted, which a stranger may have brought about, and may have yet to choose its blocks again.
+                    // A stranger may have brought the restart about. Until the peer has chosen again, any block may have been its own.
+                    PeerState::Returning if known.advert.span.is_empty() => {
+                        Span::new(0, shared.config.model.blocks)
+                    }
+                    PeerState::Returning => known.advert.span,
                     PeerState::Loading if known.advert.span.is_empty() => known.held,
                     PeerState::Loading => known.held.intersect(known.advert.span),
                     PeerState::Draining | PeerState::Gone => Span::EMPTY,
@@ -188,6 +192,18 @@ mod tests {
             [FRONT.start, FRONT.end].map(|block| shared.census.sole_holder(block).is_some())
         });
         assert_eq!(sole, [[false, true], [true, true]]);
+    }
+
+    #[test]
+    fn a_client_that_never_saw_a_returning_holder_serve_counts_it_too() {
+        let sole = [Span::EMPTY, FRONT].map(|span| {
+            let mut shared = Shared::knowing([]);
+            let mut returning = Advert { version: 3000, state: PeerState::Returning, ..holder(1, span) };
+            returning.sign(&ToyKeys(id(1)));
+            sync(&mut shared, 3, [returning]);
+            [FRONT.start, FRONT.end].map(|block| shared.census.sole_holder(block).is_some())
+        });
+        assert_eq!(sole, [[false, false], [false, true]]);
     }
 
     #[test]

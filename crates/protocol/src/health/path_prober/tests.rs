@@ -27,7 +27,16 @@ fn config(name: u8) -> PeerConfig {
         seed: name.into(),
     };
     let (address, holding) = (Address("peer".into()), Holding::Pinned(Span::new(0, 8)));
-    PeerConfig { node, address, holding, cache_positions: 1, cost: Cost::default(), stride: 1, started_ms: 0 }
+    PeerConfig {
+        node,
+        address,
+        holding,
+        cache_positions: 1,
+        cost: Cost::default(),
+        stride: 1,
+        started_ms: 0,
+        has_run_before: false,
+    }
 }
 
 /// A peer whose round trip to the prober is `round_trip_ms`.

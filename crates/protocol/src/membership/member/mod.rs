@@ -139,7 +139,7 @@ impl Member {
         if has_changed {
             self.change = Some(self.local.own.to_gossip(now));
         }
-        if has_moved || (before.state, after.state) == (PeerState::Loading, PeerState::Serving) {
+        if has_moved || before.state.is_loading() && after.state == PeerState::Serving {
             self.tell_neighbours(now);
         }
     }

@@ -104,7 +104,9 @@ impl Membership {
             _ if now < self.sought.1 && self.sought.0.overlaps(advert.span) => true,
             PeerState::Serving => is_thin_among(&mut self.serving()),
             // While a swarm starts nobody serves yet, so a loading peer is compared with the others that load.
-            PeerState::Loading | PeerState::Draining => is_thin_among(&mut self.live()),
+            PeerState::Loading | PeerState::Returning | PeerState::Draining => {
+                is_thin_among(&mut self.live())
+            }
             PeerState::Gone => false,
         }
     }
