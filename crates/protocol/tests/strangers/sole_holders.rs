@@ -288,6 +288,34 @@ fn a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again() {
     );
 }
 
+#[test]
+fn a_restarted_peer_says_that_it_returns_for_no_longer_than_a_crashed_one_counts() {
+    let config = PeerConfig {
+        node: node_config(node(10), Vec::new()),
+        address: contact(node(10)).address,
+        holding: Holding::Pinned(FRONT),
+        cache_positions: CACHE,
+        cost: Cost::default(),
+        stride: 1,
+        started_ms: 1_000_000,
+        has_run_before: true,
+    };
+    let (mut peer, mut now) = (Peer::new(Time::ZERO, config), Time::ZERO);
+    let adverts = [235, 245].map(|seconds| {
+        while now < Time::ZERO + Duration::from_secs(seconds) {
+            now += Duration::from_millis(250);
+            peer.handle(now, Input::Timeout);
+            while let Some(output) = peer.poll_output() {
+                if let Output::Lookup(dht_key) = output {
+                    peer.handle(now, Input::Found { dht_key, adverts: Some(Vec::new()) });
+                }
+            }
+        }
+        (peer.advert().state, peer.advert().span)
+    });
+    assert_eq!(adverts, [(PeerState::Returning, FRONT), (PeerState::Loading, FRONT)]);
+}
+
 // Known issue: journal/bugs/a-session-outwaits-a-convicted-sole-holder.md
 #[test]
 #[should_panic(expected = "only the newer session was served")]
