@@ -75,11 +75,17 @@ def may_count(truth: Truth, block: int, lo: float, hi: float) -> set[str]:
 
 def must_count(truth: Truth, block: int, lo: float, hi: float) -> set[str]:
     """The peers that held it at `lo`, and had neither taken their leave nor been dead for long at `hi`."""
-    return {
-        p["peer"]
-        for p, since, until in holdings(truth, block)
-        if since <= lo and hi < min(until, (p["ended"] or FOREVER) + (ADVERT_S if p["ended_by"] == "kill" else 0))
-    }
+    return {p["peer"] for p, since, until in holdings(truth, block) if since <= lo and hi < min(until, last_word(truth, p, block))}
+
+
+def last_word(truth: Truth, p: Json, block: int) -> float:
+    """Until when this run of a holder counts. If it was killed, a later run of the same identity may take its leave, or other blocks."""
+    if p["ended_by"] != "kill":
+        return float(p["ended"] or FOREVER)
+    later = [run for run in truth.by_id[p["peer"]] if run["started"] > p["started"]]
+    ends = [p["ended"] + ADVERT_S] + [run["ended"] for run in later if run["ended_by"] == "term"]
+    # It names them a moment before it serves them.
+    return float(min(ends + [since - 1 for run in later for since, _, lo, hi in run["spans"] if not lo <= block < hi]))
 
 
 def holdings(truth: Truth, block: int) -> list[tuple[Json, float, float]]:
