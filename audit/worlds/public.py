@@ -3,10 +3,12 @@
 import asyncio
 import math
 from asyncio import sleep
+from collections.abc import Awaitable
 
 from judge.needs import Json, unverified
 from judge.reuse import cached_tokens
 from lies import Weights
+from node import Node
 from world import World
 
 from .common import world
@@ -82,14 +84,31 @@ async def reloading(w: World) -> None:
     await w.bootstrap()
     liar, honest = await w.tiles(12, 2, step=2)
     await sleep(8)
-    restart = w.spawn(w.harm("restart", [honest], 3))
+    await lie_during(w, weights, liar, w.harm("restart", [honest], 3))
+    await w.peer("third", (0, 12), step=2)
+    await w.finish(30)
+
+
+@world
+async def returning(w: World) -> None:
+    """The same with peers that choose their blocks. The honest one restarts, loses power, moves to another address, and loses its disk."""
+    weights = Weights(w.relay, w.model, f"{w.folder}/weights")
+    w.verify_by_default()
+    await w.bootstrap()
+    liar, _ = await asyncio.gather(*(w.peer(name, span=12, step=2) for name in ("liar", "honest")))
+    for how in ("restart", "power", "move", "wipe"):
+        await sleep(12)
+        await lie_during(w, weights, liar, w.harm(how, [w.current["honest"]], 3))
+    await w.finish(30)
+
+
+async def lie_during(w: World, weights: Weights, liar: Node, fault: Awaitable[None]) -> None:
+    away = w.spawn(fault)
     cure = await lie(w, weights, liar, 3)
-    while not restart.done():
+    while not away.done():
         w.spawn(w.generate("desk0", w.ask(10), "newcomer"))
         await sleep(0.3)
     cure()
-    await w.peer("third", (0, 12), step=2)
-    await w.finish(30)
 
 
 @world
