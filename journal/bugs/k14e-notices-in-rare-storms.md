@@ -36,6 +36,8 @@ Seven seeds of `3000000..3020000` were traced later. One cause is [P9p](p9p-a-br
 | 3018482 | 21 peers restart at once. The client keeps finding one more that may hold the block, and speaks 0.25 s late. |
 | 3015012 | Answers wait on a downlink of 1 Mbit/s. A hedge is opened beside the sound chain, and the wait is called `repairing`. |
 
+`flapping` had one too, on seed 1 at 2b14059b: a newcomer in Asia asked as one cut ended, and was told `no_holder` once, 1.8 s into the next. Its cause was not traced.
+
 **Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
 twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
 
