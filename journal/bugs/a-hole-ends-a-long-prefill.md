@@ -10,6 +10,9 @@ to each reason for waiting in turn, and left out holes.
 
 **Fix.** The rule is applied once. Such a session is now refused only if the swarm is out of reach, no holder is known at all, or the holders are full.
 
+`friends` is then clean on seeds 1 to 5 and 101 to 110, with both transports. Seed 107 had refused one too.
+
 **Test.** `a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once`, in that file.
 
-**Cost.** If the hole stays open, the session repeats `stalled` until its stall time-out.
+**Cost.** If the hole stays open, the session repeats `stalled` until its stall time-out. The fuzzer allows a first token no time for a hole, so it calls such a session late where it accepted
+the refusal: on 3 of its first 10,000 seeds (234, 3741 and 5545). A client cannot tell which of the two its user would prefer.
