@@ -5,7 +5,7 @@ from os.path import commonprefix
 
 from verdict import Verdict
 
-from .needs import Json, is_verified
+from .needs import Json, is_verified, unverified
 
 
 def cached_tokens(s: Json) -> int:
@@ -26,8 +26,8 @@ def judge_one(v: Verdict, s: Json, earlier: list[Json]) -> None:
     own = max((shared(s, other) for other in earlier), default=0)
     v.hold("38", cached <= own, "more cached tokens than its gateway and key had sent", s, lambda: f"{cached}, not {own}")
     if is_verified(s):
-        confirmed = max((shared(s, other) for other in earlier if is_verified(other)), default=0)
-        v.hold("88", cached <= confirmed, "a verified session reused an ordinary one's KV cache", s, lambda: f"{cached}, not {confirmed}")
+        confirmed = max((shared(s, other) for other in earlier if is_verified(other) and unverified(other) <= unverified(s)), default=0)
+        v.hold("88", cached <= confirmed, "it verified blocks on unverified KV cache", s, lambda: f"{cached}, not {confirmed}")
 
 
 def shared(s: Json, other: Json) -> int:
