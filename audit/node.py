@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import pathlib
+import signal
 import subprocess
 
 from network import home_at
@@ -37,6 +38,7 @@ class Node:
             int(self.args[self.args.index("--stall-timeout") + 1][:-1]) if "--stall-timeout" in self.args else 600
         )
         self.address = self.http = self.on_event = None
+        self.stdin, self.variables = subprocess.DEVNULL, {}
         self.is_ready = asyncio.Event()
         # Its last event of each kind.
         self.said = {}
@@ -57,9 +59,9 @@ class Node:
                 "--json",
                 "--threads",
                 "1",
-                env=env,
+                env={**env, **self.variables},
                 start_new_session=True,
-                stdin=subprocess.DEVNULL,
+                stdin=self.stdin,
                 stdout=subprocess.PIPE,
                 stderr=log,
                 limit=1 << 24,
@@ -81,7 +83,7 @@ class Node:
             if self.on_event:
                 self.on_event(event, at)
             if kind == "listening":
-                f["peer"], self.address = event["peer"], event["address"]
+                f["peer"], f["listening"], self.address = event["peer"], at, event["address"]
             elif kind == "error":
                 f["error"] = [event["code"], event["message"]]
             elif kind in ("loading", "serving"):
@@ -125,6 +127,15 @@ class Node:
                 os.kill(self.process.pid, number)
             except ProcessLookupError:
                 pass
+
+    def freeze(self) -> None:
+        self.facts["paused"].append([self.w.now(), None])
+        self.signal(signal.SIGSTOP)
+
+    def thaw(self) -> None:
+        self.signal(signal.SIGCONT)
+        for spell in self.facts["paused"]:
+            spell[1] = spell[1] or self.w.now()
 
     def end(self, how, number):
         if self.alive:

@@ -16,6 +16,7 @@ import subprocess
 import sys
 import time
 from asyncio import sleep
+from typing import Any
 
 from network import Network
 from node import Node
@@ -44,6 +45,8 @@ class World:
         self.ips, self.busy, self.boots, self.current = self.network.ips, collections.Counter(), [], {}
         self.loading, self.keeps_data = True, True
         self.intruders, self.open_files = [], None
+        # What a story knows of itself, if this world is one: see judge/strict.py.
+        self.story: dict[str, Any] = {}
         self.spawn(self._watch_machine())
 
     def now(self):
@@ -142,6 +145,10 @@ class World:
                 return node
             await sleep(2)
         return node
+
+    async def start(self, name, kind, args, **facts):
+        """Starts a node once, and waits for nothing."""
+        return await self._run(name, kind, args, wait=False, **facts)
 
     def _serve(self, name):
         data = ["--data", f"{self.folder}/disk-{name}/data"] if self.keeps_data else []
@@ -247,22 +254,27 @@ class World:
             self.busy -= collections.Counter(hosts)
 
     async def cut(self, hosts, seconds, way="cut", others=None):
+        cut = await self.begin_cut(hosts, way, others)
+        await sleep(seconds)
+        await self.heal(cut)
+
+    async def begin_cut(self, hosts, way="cut", others=None):
         cut = dict(a=hosts, b=others, way=way, t0=self.now(), t1=None)
         self.cuts.append(cut)
         await self._firewall()
         cut["sure0"] = self.now()
-        await sleep(seconds)
+        return cut
+
+    async def heal(self, cut):
         cut["over"], cut["sure1"] = True, self.now()
         await self._firewall()
         cut["t1"] = self.now()
 
     async def _harm_one(self, how, node, seconds, period=1.0):
         if how == "pause":
-            node.facts["paused"].append(spell := [self.now(), None])
-            node.signal(signal.SIGSTOP)
+            node.freeze()
             await sleep(seconds)
-            node.signal(signal.SIGCONT)
-            spell[1] = self.now()
+            node.thaw()
         elif how == "slow":  # it runs for a tenth of each period
             node.facts["slow"].append(spell := [self.now(), None])
             while self.now() < spell[0] + seconds:
@@ -345,6 +357,7 @@ class World:
                 times=[],
                 indices=[],
                 notes=[],
+                endings=[],
                 outcome=None,
                 message=None,
                 digest=None,
@@ -361,10 +374,11 @@ class World:
         body = json.dumps(
             {**ask, **({"stream": True, "stream_options": {"include_usage": True}} if stream else {})}
         ).encode()
+        path = "/v1/chat/completions" if "messages" in ask else "/v1/completions"
         try:
             reader, writer = await asyncio.open_connection(*node.http, limit=1 << 24)
             writer.write(
-                f"POST /v1/completions HTTP/1.0\r\nHost: {node.http[0]}:8080\r\nContent-Length: {len(body)}\r\n".encode()
+                f"POST {path} HTTP/1.0\r\nHost: {node.http[0]}:8080\r\nContent-Length: {len(body)}\r\n".encode()
                 + (f"Authorization: Bearer {key}\r\n" if key else "").encode()
                 + b"\r\n"
                 + body
@@ -382,6 +396,7 @@ class World:
                 if line.startswith(b": "):
                     s["notes"].append({**json.loads(line[2:]), "at": self.now(), "after": len(s["tokens"])})
                 elif line.startswith(b"data: [DONE]"):
+                    s["endings"].append("[DONE]")
                     s["done_after_error"], s["outcome"] = bool(s["outcome"]), s["outcome"] or "done"
                 elif line.startswith(b"data: "):
                     self._part(s, json.loads(line[6:]))
@@ -400,9 +415,14 @@ class World:
     def _part(self, s, part):
         if "error" in part:
             s["outcome"], s["message"] = part["error"]["code"], part["error"]["message"]
+            s["endings"].append(s["outcome"])
         for choice in part.get("choices", []):
-            s["tokens"] += choice["token_ids"]
-            s["times"] += [self.now()] * len(choice["token_ids"])
+            s["tokens"] += choice.get("token_ids", [])
+            s["times"] += [self.now()] * len(choice.get("token_ids", []))
+            s["text"] = s.get("text", "") + (choice.get("text") or choice.get("delta", {}).get("content") or "")
+            if choice.get("finish_reason"):
+                s["endings"].append("done")
+                s["seed"] = choice.get("seed")
             s["digest"], s["finish"] = (
                 choice.get("digest") or s["digest"],
                 choice.get("finish_reason") or s.get("finish"),
@@ -413,12 +433,13 @@ class World:
         if part.get("usage"):
             s["usage"] = part["usage"]
 
-    async def generate(self, host, ask, tag="", flags=()):
+    async def generate(self, host, ask, tag="", flags=(), doors=None):
         ask = {
             k: v
             for k, v in ask.items()
             if k in ("prompt", "seed", "temperature", "max_tokens", "top_k", "top_p", "verify")
         }
+        joins = [x for door in doors for x in ("--join", f"{self.ips[door]}:4001")] if doors else self.joins()
         options = [x for k, v in ask.items() if k not in ("prompt", "verify") for x in (f"--{k.replace('_', '-')}", v)]
         node = Node(
             self,
@@ -427,7 +448,7 @@ class World:
             self.machine(host),
             [
                 "generate",
-                *self.joins(),
+                *joins,
                 "--ids",
                 ",".join(map(str, ask["prompt"])),
                 *options,
@@ -436,11 +457,22 @@ class World:
             ],
         )
         node.index = len(self.nodes)
-        s = self._open("generate", node, ask, tag)
+        s = self.follow(node, ask, tag, doors=doors)
+        await node.start()
+        await asyncio.shield(node.reader)
+        s["outcome"], s["ended"], s["exit"] = s["outcome"] or "broken off", s["ended"] or self.now(), node.facts["exit"]
+        return s
+
+    def follow(self, node, ask, tag="", **more):
+        """Opens a session, in which the events of this command are written down from now on."""
+        s = self._open("generate", node, ask, tag, text="", **more)
 
         def on_event(event, at):
+            if event["event"] in ("done", "error"):
+                s["endings"].append(event.get("code", "done"))
             if event["event"] == "token":
                 s["tokens"].append(event["id"]), s["times"].append(at), s["indices"].append(event["index"])
+                s["text"] += event.get("text") or ""
             elif event["event"] == "done":
                 s["outcome"], s["digest"], s["ended"] = "done", event["digest"], at
             elif event["event"] == "error":
@@ -449,9 +481,6 @@ class World:
                 s["notes"].append({**event, "at": at, "after": len(s["tokens"])})
 
         node.on_event = on_event
-        await node.start()
-        await asyncio.shield(node.reader)
-        s["outcome"], s["ended"], s["exit"] = s["outcome"] or "broken off", s["ended"] or self.now(), node.facts["exit"]
         return s
 
     def callers(
@@ -601,6 +630,7 @@ class World:
                 lies=self.lies,
                 intruders=self.intruders,
                 errors=self.errors,
+                story=self.story,
             )
         )
         for task in self.tasks:

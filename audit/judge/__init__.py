@@ -5,13 +5,17 @@ Where the truth is in doubt, the software gets the benefit. In this package `v` 
 
 from verdict import Verdict
 
+from .coverage import judge_coverage
 from .forgeries import forgeries
 from .limits import FOREVER
+from .members import judge_members
 from .needs import need_of
 from .nodes import judge_nodes
+from .reports import judge_reports
 from .reuse import judge_reuse
 from .sessions import judge_end, judge_notices, judge_routes, judge_start, judge_tokens, judge_wait, prefill_s
 from .spells import closed
+from .strict import judge_strictly
 from .truth import Truth
 from .verifying import judge_blame, judge_verifying
 
@@ -23,7 +27,7 @@ def judge(record):
         client = record["nodes"][s["client"]]
         harmed_at = client["ended"] if client["ended_by"] in ("kill", "term") else FOREVER
         stop = min(s["ended"] or record["end"], harmed_at)
-        asleep = [(a, b + 0.2) for a, b in closed(client["paused"] + client["slow"])]
+        asleep = [(a, b + min(0.2, truth.slack_s)) for a, b in closed(client["paused"] + client["slow"])]
         judge_tokens(v, s)
         judge_blame(v, truth, s)
         judge_verifying(v, truth, s)
@@ -36,8 +40,13 @@ def judge(record):
                 if min(hi, stop) - lo > 3:
                     judge_wait(v, truth, s, lo, min(hi, stop), index + 1, asleep, firsts)
             judge_notices(v, truth, s, stop, asleep)
+            judge_reports(v, truth, s, stop, asleep)
             judge_routes(v, truth, s, asleep)
-    judge_reuse(v, record["sessions"])
+    judge_reuse(v, truth)
+    judge_members(v, truth)
+    if truth.story:
+        judge_strictly(v, truth)
+        judge_coverage(v, truth)
     judge_nodes(v, truth)
     last = max([t for s in record["sessions"] for t in s["times"] if s["tag"] != "newcomer"] + truth.times)
     for s in record["sessions"]:

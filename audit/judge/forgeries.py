@@ -131,7 +131,7 @@ def forgeries(record):
         (
             "9",
             "a wild estimate",
-            lambda r: delay(pick(r), 4, (1, stall("repairing")), (2, {"event": "replaying", "left_s": 60})),
+            lambda r: delay(pick(r), 4, (1, stall("repairing")), (2, {"event": "replaying", "done": 0, "total": 1, "left_s": 60})),
         ),
         ("10", "newcomers after 10 s of `capacity`", lambda r: delay(pick(r), 18, (0.1, stall("capacity", [0, 4])))),
         ("11", "a move that makes a hole", move_all),

@@ -4,12 +4,17 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 Json = dict[str, Any]
+Spells = list[tuple[float, float]]
 # So many of every block, or else one of these blocks and two of the others.
 Need = int | frozenset[int]
 
 
 def blocks_in(spans: Iterable[Sequence[int]]) -> frozenset[int]:
     return frozenset(block for span in spans for block in range(*span))
+
+
+def notices(s: Json, *kinds: str) -> list[Json]:
+    return [n for n in s["notes"] if n["event"] in kinds]
 
 
 def is_verified(s: Json) -> bool:

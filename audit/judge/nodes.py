@@ -1,6 +1,6 @@
 """What nodes promise apart from any session, and what a world has asked of them one question at a time."""
 
-from .limits import FOREVER, SLACK_S
+from .limits import FOREVER
 from .spells import minus
 
 
@@ -61,7 +61,7 @@ def judge_nodes(v, truth):
                     None,
                     lambda: f"{name}: {n['error']}",
                 )
-        if n["ended_by"] == "term" and r["end"] - n["ended"] > 20:
+        if n["ended_by"] == "term" and not n.get("was_hurried") and r["end"] - n["ended"] > 20:
             v.hold(
                 "18",
                 n["exited"] is not None and n["exited"] - n["ended"] < 19 and n["exit"] == 0,
@@ -132,7 +132,7 @@ def judge_nodes(v, truth):
             v.notes[f"s of {p['what']}"].append(took)
             v.hold(
                 p["promise"],
-                took <= p["limit"] + SLACK_S + truth.late(p["at"], p["end"]),
+                took <= p["limit"] + truth.slack_s + truth.late(p["at"], p["end"]),
                 f"over {p['limit']} s for {p['what']}",
                 None,
                 lambda: f"{took:.1f} s from {p['at']:.1f}",

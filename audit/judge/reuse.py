@@ -5,29 +5,36 @@ from os.path import commonprefix
 
 from verdict import Verdict
 
-from .needs import Json, is_verified, unverified
+from .needs import Json, is_verified, notices, unverified
+from .truth import Truth
 
 
 def cached_tokens(s: Json) -> int:
     return int((s.get("usage") or {}).get("prompt_tokens_details", {}).get("cached_tokens", 0))
 
 
-def judge_reuse(v: Verdict, sessions: list[Json]) -> None:
+def judge_reuse(v: Verdict, truth: Truth) -> None:
     scopes = defaultdict(list)
-    for s in sessions:
+    for s in truth.r["sessions"]:
         scopes[s["client"], s.get("key"), s["ask"]["prompt"][0]].append(s)
     for scope in scopes.values():
-        for s in filter(cached_tokens, scope):
-            judge_one(v, s, [other for other in scope if other is not s and other["asked"] < (s["times"] or [s["ended"]])[0]])
+        for s in scope:
+            if s["tokens"] or cached_tokens(s):
+                judge_one(v, truth, s, [other for other in scope if other is not s and other["asked"] < (s["times"] or [s["ended"]])[0]])
 
 
-def judge_one(v: Verdict, s: Json, earlier: list[Json]) -> None:
+def judge_one(v: Verdict, truth: Truth, s: Json, earlier: list[Json]) -> None:
     cached = cached_tokens(s)
     own = max((shared(s, other) for other in earlier), default=0)
     v.hold("38", cached <= own, "more cached tokens than its gateway and key had sent", s, lambda: f"{cached}, not {own}")
     if is_verified(s):
         confirmed = max((shared(s, other) for other in earlier if is_verified(other) and unverified(other) <= unverified(s)), default=0)
         v.hold("88", cached <= confirmed, "it verified blocks on unverified KV cache", s, lambda: f"{cached}, not {confirmed}")
+    if s["tokens"] and (routes := notices(s, "route")):
+        # A chain's longest hop must spend its emulated delay on each position that is new to a key.
+        blocks = min(max(hi - lo for _, lo, hi in route["chain"]) for route in routes)
+        least, took = (len(s["ask"]["prompt"]) - own) * blocks * truth.position_s, s["times"][0] - s["asked"]
+        v.hold("71", took >= least, "a first token sooner than its prefill allows", s, lambda: f"{took:.2f} s, not {least:.2f}")
 
 
 def shared(s: Json, other: Json) -> int:

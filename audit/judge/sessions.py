@@ -3,7 +3,7 @@
 import bisect
 import re
 
-from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, SLACK_S, STALE_S
+from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, STALE_S
 from .needs import is_verified, need_of
 from .spells import clip, closed, minus
 
@@ -135,7 +135,7 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
     answered = min(s["times"][0], stop) if s["tokens"] else stop
     if clip(asleep, s["asked"] - 12, answered):
         return
-    waited, slack = answered - s["asked"], SLACK_S + truth.late(s["asked"], answered)
+    waited, slack = answered - s["asked"], truth.slack_s + truth.late(s["asked"], answered)
     told = lambda: (
         f"asked at {s['asked']:.1f}, {s['outcome'] if refused else 'token' if s['tokens'] else 'nothing'} after {waited:.1f} s; {story(s, 0, answered)}"
     )
@@ -169,7 +169,7 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
         elif s["outcome"] == "no_holder":
             v.hold("6", held < STALE_S + slack, "`no_holder` with every block held", s, why, held)
         else:
-            doors = [n for n in truth.nodes if n["kind"] == "boot"]
+            doors = [n for n in truth.nodes if (n["name"] in s["doors"] if s.get("doors") else n["kind"] == "boot")]
             open_door = s["via"] != "generate" or any(
                 all(
                     truth.answers(n, s["host"], t)
@@ -210,34 +210,6 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
             told,
             waited,
         )
-    if waited > FIRST_S:
-        signs = (
-            [s["asked"] + FIRST_S]
-            + [
-                n["at"]
-                for n in s["notes"]
-                if n["event"] in ("progress", "stalled", "replaying") and s["asked"] + FIRST_S < n["at"] < answered
-            ]
-            + [answered]
-        )
-        gap = max(b - a for a, b in zip(signs, signs[1:]))
-        v.hold(
-            "8",
-            gap <= NOTICE_S + slack,
-            "over 5 s with no `progress` or `stalled` after 30 s",
-            s,
-            lambda: f"{gap:.1f} s; " + told(),
-            gap,
-        )
-    done = [n["done"] for n in s["notes"] if n["event"] == "progress"]
-    if done:
-        v.hold(
-            "8",
-            done == sorted(done) and done[-1] <= len(s["ask"]["prompt"]),
-            "`progress` fell or overshot",
-            s,
-            lambda: str(done),
-        )
 
 
 def under(s, lo, hi, index, reason, counts=lambda notice: True):
@@ -254,7 +226,7 @@ def under(s, lo, hi, index, reason, counts=lambda notice: True):
 
 def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
     """One wait of over 3 s between two tokens, or from the last one to the end."""
-    slack, host, need = SLACK_S + truth.late(lo, hi), s["host"], need_of(s)
+    slack, host, need = truth.slack_s + truth.late(lo, hi), s["host"], need_of(s)
     never = " (and it never did resume)" if index == len(s["tokens"]) and s["outcome"] is None else ""
     told = lambda: (
         f"{len(s['ask']['prompt']) + index} positions, no token from {lo:.1f} to {hi:.1f}{never}; {story(s, lo, hi)}"
@@ -270,8 +242,8 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         if b - a > RESUME_S + slack:
             v.hold(
                 "5",
-                bool(clip(under(s, lo, hi, index, "no_holder"), a, b)),
-                "hole of over 10 s never called `no_holder`",
+                bool(clip(under(s, lo, hi, index, "no_holder"), a, a + RESUME_S + slack)),
+                "hole not called `no_holder` within 10 s",
                 s,
                 told,
                 b - a,
@@ -283,7 +255,8 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
     short = under(s, lo, hi, index, "capacity")
     for a, b in truth.holes(host, minus(awake, minus(awake, truth.held(host))), need):
         if b - a > RESUME_S + slack:
-            v.hold("23", bool(clip(short, a, b)), "over 10 s with a lone holder never called `capacity`", s, told, b - a)
+            said = clip(short, a, a + RESUME_S + slack) or clip(short, a, b) and clip(under(s, lo, hi, index, "no_holder"), a, a + RESUME_S)
+            v.hold("23", bool(said), "a lone holder not called `capacity` within 10 s", s, told, b - a)
     routes = [n for n in s["notes"] if n["event"] in ("route", "witness")]
     for a, b in minus(clip(truth.held(host, need), lo, hi), asleep):
         v.notes["s of the longest waits with every block held"].append(b - a)
@@ -291,11 +264,13 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
             v.notes[
                 "s by which a newcomer's first token came before a stalled session's, once holders were back"
             ].append(b - truth.r["sessions"][passers[0]]["times"][0])
-        if b - a <= RESUME_S + slack:
+        if b - a <= RESUME_S + slack + truth.allowance(s):
             v.checked["23" if need == 2 else "3"] += 1
             continue
         for_room = under(s, lo, hi, index, "capacity", lambda notice: "lacks" not in notice)
         excused = [] if truth.roomy(s, a, b) else clip(for_room, a, b)
+        if truth.story:
+            excused = [part for spell in closed(truth.story["short"]) for part in clip(excused, *spell)]
         counted = lambda x, y: sum(q - p for p, q in minus([(x, y)], excused))
         held = lambda: f"{b - a:.1f} s with every block held; " + told()
         v.hold("B3", counted(a, b) <= RESUME_S + slack, "no token for over 10 s with every block held", s, held, b - a)
@@ -386,7 +361,7 @@ def judge_notices(v, truth, s, stop, asleep):
             held = truth.held_for(s["host"], at, need_of(s), blocks)
             v.hold(
                 "5",
-                held < STALE_S + SLACK_S + truth.late(at - STALE_S, at),
+                held < STALE_S + truth.slack_s + truth.late(at - STALE_S, at),
                 "`no_holder` for blocks that have a holder",
                 s,
                 lambda: f"held for {held:.1f} s " + told(),
@@ -402,7 +377,7 @@ def judge_notices(v, truth, s, stop, asleep):
                 "5",
                 n["lacks"] == "holder"
                 and (is_disputed or is_verified(s))
-                and held < STALE_S + SLACK_S + truth.late(at - STALE_S, at),
+                and held < STALE_S + truth.slack_s + truth.late(at - STALE_S, at),
                 "a holder is said to be lacking, and none is",
                 s,
                 lambda: f"enough for {held:.1f} s " + told(),

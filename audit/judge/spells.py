@@ -13,5 +13,9 @@ def clip(spells, lo, hi):
     return [(max(a, lo), min(b, hi)) for a, b in spells if a < hi and lo < b]
 
 
+def meet(spells, lo, hi):
+    return any(a <= hi and lo <= b for a, b in spells)
+
+
 def closed(spells):
     return [(a, FOREVER if b is None else b) for a, b in spells]

@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from .limits import DIAL_S, FOREVER, REFUSALS, RELAY_LOSS_S, STALE_S
+from .limits import DIAL_S, FOREVER, LONG_PREFILL_S, REFUSALS, RELAY_LOSS_S, SLACK_S, STALE_S
 from .needs import is_verified, need_at, need_of
 from .spells import clip, closed, minus
 
@@ -25,6 +25,10 @@ class Truth:
         self.times, self.views, self.spells = sorted(times - {None}), {}, {}
         self.late_at = [t for t, _ in record["late"]]
         self.open_at = {}
+        # A story is granted nothing on top of a limit.
+        self.story = record.get("story", {})
+        self.slack_s = 0 if self.story else SLACK_S
+        self.position_s = min((p["position"] for p in self.peers), default=0) / 1000
 
     def parted(self, x, y, t, sure=False):
         for c in self.r["cuts"]:
@@ -138,7 +142,18 @@ class Truth:
             if t is not None
         ]
 
+    def allowance(self, s):
+        """In a story, a prompt that is long by itself gets its prefill's time on top of the 10 s and the 30 s, and that of each long
+        prompt that it may queue behind (SCENARIOS.md's `resume_s` and `first_token_s`)."""
+        cost = lambda it: len(it["ask"]["prompt"]) * self.position_s * self.n
+        if not self.story or cost(s) < LONG_PREFILL_S:
+            return 0
+        beside = [o for o in self.r["sessions"] if o["asked"] <= (s["ended"] or FOREVER) and s["asked"] <= (o["ended"] or FOREVER)]
+        return sum(it for it in map(cost, beside) if it >= LONG_PREFILL_S)
+
     def late(self, lo, hi):
+        if self.story:
+            return 0
         i, j = bisect.bisect_left(self.late_at, lo), bisect.bisect_right(self.late_at, hi + 1.2)
         return max([x for _, x in self.r["late"][i:j]] + [0])
 

@@ -4,8 +4,8 @@ from itertools import pairwise
 
 from verdict import Verdict
 
-from .limits import ADVERT_S, FOREVER, SLACK_S, STALE_S
-from .needs import Json, blocks_in, is_verified, unverified
+from .limits import ADVERT_S, FOREVER, STALE_S
+from .needs import Json, blocks_in, is_verified, notices, unverified
 from .truth import Truth
 
 
@@ -18,10 +18,6 @@ def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
         v.hold("86", not unverified(s), "a session that asked to be verified fell back", s)
     elif s["tokens"] and s["via"] != "whole":
         v.hold("87", not notices(s, "witness"), "a witness, although verifying is off", s)
-
-
-def notices(s: Json, *kinds: str) -> list[Json]:
-    return [n for n in s["notes"] if n["event"] in kinds]
 
 
 def judge_witnesses(v: Verdict, s: Json) -> None:
@@ -50,7 +46,7 @@ def judge_telling(v: Verdict, truth: Truth, s: Json) -> None:
         at = s["ended"]
         sole = frozenset(b for b in range(truth.n) if len(may_count(truth, b, s["asked"] - STALE_S, at)) < 2)
         held = truth.held_for(s["host"], at, sole)
-        is_true = held < STALE_S + SLACK_S + truth.late(s["asked"], at)
+        is_true = held < STALE_S + truth.slack_s + truth.late(s["asked"], at)
         v.hold("85", is_true or not sole, "refused for want of a second holder that the swarm does not have", s, lambda: f"at {at:.1f}")
 
 

@@ -24,16 +24,14 @@ async def departed(w: World) -> None:
         calls = [w.spawn(w.call(gateways[i % 2], w.ask(110, (20, 400), plain=True), "its peer has left")) for i in range(12)]
         await sleep(w.random.uniform(4, 6))
         (peer,) = w.busiest()
-        peer.facts["paused"].append(spell := [w.now(), None])
         w.faults.append([w.now(), "pause", [peer.name], None])
-        peer.signal(signal.SIGSTOP)
+        peer.freeze()
         while any(hop[0] == peer.facts["peer"] for s in w.sessions[first:] if s["ended"] is None for hop in route_of(s)):
             await sleep(0.01)
         await lie(w, weights, peer, 3)
         # It computes the rows that have waited for it. Its clients hear that it leaves, and so do not take it back.
         peer.end("term", signal.SIGTERM)
-        peer.signal(signal.SIGCONT)
-        spell[1] = w.now()
+        peer.thaw()
         await asyncio.wait([*calls, peer.reader], timeout=30)
         await w.revive(peer)
         await sleep(2)
