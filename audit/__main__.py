@@ -17,19 +17,11 @@ import time
 import traceback
 
 import network
-import stories
 import worlds
 from verdict import Verdict, order
+from worlds import WORLDS
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
-# Each world's description, and the package that runs and judges it.
-WORLDS = {
-    **{name: (world.__doc__, worlds) for name, world in worlds.WORLDS.items()},
-    **{
-        name: (story.__doc__ or sys.modules[story.__module__].__doc__, stories)
-        for name, story in stories.STORIES.items()
-    },
-}
 NEED_SMOLLM2 = {"real", "tools", "checkpoint"}
 NEED_CRYPTOGRAPHY = {"intruder", "impostor", "thief", "glutton", "reconnect"}
 
@@ -57,7 +49,7 @@ def main():
 
 
 def parse_arguments():
-    listing = "\n".join(f"  {name:14}{about.splitlines()[0]}" for name, (about, _) in WORLDS.items())
+    listing = "\n".join(f"  {name:14}{world.__doc__.splitlines()[0]}" for name, world in WORLDS.items())
     parser = argparse.ArgumentParser(
         "python3 audit",
         description=__doc__,
@@ -123,7 +115,7 @@ def audit(name, seed, options):
             subprocess.run(
                 [*network.sandbox(), sys.executable, "-B", ROOT / "audit", f"{name}:{seed}", *flags], check=True
             )
-        verdict = WORLDS[name][1].verdict_on(options.relay, name, options.out / f"{name}-{seed}")
+        verdict = worlds.verdict_on(name, options.out / f"{name}-{seed}")
     except Exception:
         verdict = Verdict()
         verdict.errors.append(traceback.format_exc())
@@ -138,7 +130,7 @@ def run_inside(name, seed, options):
     out.mkdir(parents=True)
     # These swarms are public. Their sessions are verified only where a world says so.
     os.environ["RELAY_VERIFY"] = "0"
-    WORLDS[name][1].run(options.relay, name, seed, out)
+    worlds.run(options.relay, name, seed, out)
 
 
 def sum_up(verdicts):

@@ -1,4 +1,4 @@
-"""The worlds that `judge` holds to the promises. Each is one function, and takes under 4 minutes and about one core.
+"""The worlds that `judge` holds to the promises. Each but the stories is one function, and takes under 4 minutes and about one core.
 
 The model is `seeded:12` unless a world says otherwise, and its peers' costs are emulated. Never change a world's load, timing or
 limits because it fails: add another.
@@ -11,19 +11,23 @@ import shutil
 import signal
 
 from judge import judge, unnoticed
+from judge.story_forgeries import unnoticed_in_story
 from reference import reference
 from world import World
 
 # Each adds to WORLDS.
 from . import commands, copies, cuts, departed, faults, hostile, intruders, promptness, public  # noqa: F401
-from . import requests, routers, scarcity, volunteers  # noqa: F401
+from . import requests, routers, scarcity, stories, volunteers  # noqa: F401
 from .common import WORLDS
 
-LIMIT_S = 225
+LIMIT_S, STORY_LIMIT_S = 225, 1200
 # The tokens that may have followed a hang-up, as far as a follow-up could repeat them by chance.
 AHEAD = 4
 SAMPLING = (
     "prompt",
+    "messages",
+    "response_format",
+    "min_p",
     "seed",
     "temperature",
     "top_k",
@@ -52,7 +56,7 @@ async def live(relay, name, seed, folder):
     story = asyncio.create_task(WORLDS[name](w))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, story.cancel)
     try:
-        await asyncio.wait([story], timeout=LIMIT_S)
+        await asyncio.wait([story], timeout=STORY_LIMIT_S if name in stories.STORIES else LIMIT_S)
         story.result() if story.done() else story.cancel()
     finally:
         text = await w.close()
@@ -61,7 +65,7 @@ async def live(relay, name, seed, folder):
 
 def add_reference(relay, record):
     """Gives each session with tokens what `relay reference` makes of the same request."""
-    started = [s for s in record["sessions"] if s["tokens"]]
+    started = [s for s in record["sessions"] if s["tokens"] or "messages" in s["ask"]]
     asks = [
         {
             **{k: s["ask"][k] for k in SAMPLING if k in s["ask"]},
@@ -72,10 +76,12 @@ def add_reference(relay, record):
     ]
     for s, answer in zip(started, reference(relay, record["model"], asks), strict=True):
         s["right"] = {k: answer[k] for k in ("tokens", "digest")}
+        if "messages" in s["ask"]:
+            s["ask"]["prompt"] = answer["prompt"]
         s["ahead"] = answer["tokens"][len(s["tokens"]) :]
 
 
-def verdict_on(_relay, name, out):
+def verdict_on(name, out):
     record = json.loads((out / "record.json").read_text())
     verdict, sessions = judge(record), record["sessions"]
     verdict.totals.update(
@@ -84,8 +90,7 @@ def verdict_on(_relay, name, out):
         faults=sum(len(fault[2]) for fault in record["faults"]),
     )
     verdict.summary, verdict.errors = list(describe(record, verdict.totals)), list(record["errors"])
-    if name == "calm":
-        forgeries = dict(unnoticed(record))
+    if forgeries := dict(unnoticed(record) if name == "calm" else unnoticed_in_story(record, judge)):
         verdict.errors += [f"a forgery went unnoticed: {what}" for what, is_missed in forgeries.items() if is_missed]
         verdict.summary += [f"{list(forgeries.values()).count(False)} of {len(forgeries)} forgeries caught"]
     return verdict

@@ -6,12 +6,12 @@ from collections.abc import Awaitable, Callable
 
 from world import World
 
-Story = Callable[[World], Awaitable[None]]
+Tale = Callable[[World], Awaitable[None]]
 WORLDS = {}
 HARMS = ["restart", "pause", "cut", "mute", "deaf", "term-restart", "wipe", "move", "power", "flap"]
 
 
-def world(story: Story) -> Story:
+def world(story: Tale) -> Tale:
     WORLDS[story.__name__] = story
     return story
 
