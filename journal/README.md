@@ -119,6 +119,7 @@ Read these first, in this order.
 | | holds |
 | --- | --- |
 | [audit](audit.md) | the promises, checked from outside |
+| [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
 | [main-job-runs](main-job-runs.md) | the main job, commit by commit, under the second control plane |

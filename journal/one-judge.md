@@ -52,3 +52,11 @@ The old names are those of `audit/stories/checks.py` and `forgeries.py` at 4fe21
 - B3's clock does not restart at a fault in the route, so a story can now break B3 where it kept promise 3.
 - A hole that begins as a peer takes its leave need be told only from that peer's exit. No story tells a last holder to leave.
 - A story ends a leaver after about 12 s, where the judge grants 19 s. Such a peer is not held to a clean exit, as it was not before.
+
+## How it was checked
+
+All eleven stories ran on it, on seeds 1112, 1113 and 1205, and all 40 forgeries were caught. Nine broke nothing. `slow-friends` showed P6, as it does under the old checker. `crowd` had three busy cores, and broke many promises of time.
+
+Somebody who had not written it compared the two by reading, and ran neither. All 28 checks had a counterpart, and swarms, loads, acts and sleeps were equal in eight stories.
+**`conversations`, `checkpoint`, `probes` and the callers in `world.py` were not compared.** Two checks were found to be weaker, and are now as they were: the wait before a hang-up is judged,
+and a gateway's pause gives it no more time to tell of a hole.

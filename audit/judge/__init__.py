@@ -34,7 +34,7 @@ def judge(record):
         judge_end(v, truth, s, client, harmed_at, asleep)
         judge_start(v, truth, s, stop, asleep, harmed_at)
         if s["via"] != "whole":
-            edges = s["times"] + [stop] * (bool(s["tokens"]) and s["outcome"] != "hung up")
+            edges = s["times"] + [stop] * (bool(s["tokens"]) and (s["outcome"] != "hung up" or bool(truth.story)))
             v.checked["B3"] += len(edges)
             for index, (lo, hi) in enumerate(zip(edges, edges[1:])):
                 if min(hi, stop) - lo > 3:

@@ -238,7 +238,9 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         v.hold("4", first - awake[0][0] <= NOTICE_S + slack, "wait with no `stalled` within 5 s", s, told, first - lo)
     if any(b - a > RESUME_S + slack for a, b in awake):
         v.hold("B4", bool(stalls), "wait of over 10 s with no stall told", s, told, hi - lo)
-    for a, b in truth.holes(host, awake):
+    # In a story, a client's own pause gives it no more time to tell of a hole.
+    on_duty = [(lo, hi)] if truth.story else awake
+    for a, b in truth.holes(host, on_duty):
         if b - a > RESUME_S + slack:
             v.hold(
                 "5",
@@ -253,7 +255,7 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         v.hold("5", stood < RESUME_S + slack, "`no_holder` stood for over 10 s with every block held", s, told, stood)
 
     short = under(s, lo, hi, index, "capacity")
-    for a, b in truth.holes(host, minus(awake, minus(awake, truth.held(host))), need):
+    for a, b in truth.holes(host, minus(on_duty, minus(on_duty, truth.held(host))), need):
         if b - a > RESUME_S + slack:
             said = clip(short, a, a + RESUME_S + slack) or clip(short, a, b) and clip(under(s, lo, hi, index, "no_holder"), a, a + RESUME_S)
             v.hold("23", bool(said), "a lone holder not called `capacity` within 10 s", s, told, b - a)
