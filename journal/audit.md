@@ -3,12 +3,60 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 31e4ad4f, seeds 1201 to 1212
+
+An optimised dev build, once a restarted holder says that it returns. These are the worlds of restarts, copies and verifying by default, and three seeds of `drawn`; **the other worlds last ran one fix earlier**, as below.
+**29 runs, 10,360 sessions, 712,368 tokens and 647 faults. No token or digest was wrong,** and no node died. **27 runs broke nothing.** A full CI shared the cores, and 24 were `SHORT OF CPU`.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| **new, not traced, no test:** thin uplinks after a failover | B3, 3, 80 | 2 waits of up to 11.5 s within an answer | `taps:1209` |
+| **new, not traced, no test:** a loss between two turns | 81 | at two of three losses, a follow-up waited up to 14.4 s for its first token. Within answers no wait at a loss was over 2.3 s | `cold:1209` |
+
+`reloading` held on two seeds, and so did `returning`, whose holder chooses its own blocks and also loses power, its address and its disk.
+`capacity` was excused 192 times, 62 of them for a wait of over 10 s.
+
+## 13e4deb5, seeds 1201 to 1205
+
+All worlds but `crowd`, `seventy` and the later `returning`, 16 at once on 12 cores beside a full CI. **78 runs, 26,796 sessions, 2,158,061 tokens and 948 faults. Among honest nodes no token or digest was wrong.**
+66 runs broke nothing, and three more showed only faults of the check. 65 were `SHORT OF CPU`, among them all below but the story, which does not say.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| **new**, fixed by 31e4ad4f | 86, 21, 1 | **wrong tokens under the default.** While the honest one of two holders loaded its blocks after a restart, 11 new clients fell back on the liar. They were told `unverified`. So were 11 on seed 1202, outside these totals | `reloading:1201` |
+| K1b; the cost of C8, K2 | B1, 1; B3, 3 | 5 wrong digests, 4 with wrong tokens, with verifying off; one wait of 16 s | `deceived:1201` |
+| thin uplinks after a failover | B3, 3 | the move to the copies took 0.3 s. Sessions then went to and fro between the two thin peers, and 3 waited for up to 11 s, until the wide peer was back. Timers were at most 15 ms late. A guess: the bulk of new copies makes those peers look silent | `taps:1202` |
+| a loss between two turns | 80, 81 | at 4 of 12 losses, a follow-up waited 10.7 to 13.1 s for its first token | `taps`, `cold`: 1201 and 1202 |
+| P6 | B3, 3 | 3 waits of up to 17 s; 3 of over 10 s | `heavy:1201`, `slow-friends:1201` |
+| not traced | 5 | one `no_holder`, 13 s after those blocks were held | `storm:1201` |
+
+`capacity` was excused 559 times, 148 of them for a wait of over 10 s.
+
+- **Promises 80 and 81 ask more of a follow-up than the pages do,** which give any first token 30 s. Every one above came within that.
+- **`sole:1201` and `1202` were the judge's fault.** It counted a killed run of a peer as a second holder after a later run had taken its leave. Mended, it passes both records, and still reports `reloading:1201` and `public:1101`.
+- `churn:1201` again drew one folder for two peers, as on seed 901.
+
+## While the new worlds were written, seeds 1101 to 1113
+
+The machine was saturated, so **these runs count for exactness, and their timing was disturbed.** On a build with verifying by default, before 932f9733: 24 runs, 7,674 sessions, 355,568 tokens and 401 faults.
+
+- **`public:1101` had a wrong answer under the default.** Two honest holders restarted, and as soon as they said that they were loading, waiting sessions fell back on the third, which lied.
+  932f9733 mended that for clients that had seen them serve: the seed then held. `reloading:1102` and `1103` still gave 22 new clients wrong tokens (3 runs, 268 sessions, 17,678 tokens, 20 faults).
+- In `cold:1101` five follow-ups waited 12 to 16 s while their whole histories crossed a thin uplink. Perhaps the copy's peer refused them as newcomers.
+- `crowd:1113`, on three cores with timers up to 1.8 s late, was exact, and broke many promises of time and of notices. Also, a peer changed sides in 2 verified sessions, and one got a token 7 s after its witness had died. It has not run since.
+- `slow-friends:1112` had 10 waits of up to 20 s (P6).
+- **`cramped:1101` was the judge's fault.** It called room ample although only the route's holder had any. A witness must now have some too.
+- The intruder's statuses lacked the wire's new `has_tap`. With it, the five worlds that speak the protocol held.
+
+To see the new worlds fail, three ran on 4fe21244 (605 sessions, 31,527 tokens, 18 faults). `taps` had 26 waits of up to 21 s, and `cold` waits of up to 23 s at all three losses.
+**`departed` holds there too, so it does not show K1e or K1f.** Only a forgery shows that its check can fail. No world checks that a peer keeps its side from turn to turn.
+
 ## Five fixes that were undone
 
 At 913d11d3 all tests passed, but the gate failed: `chats` refused 3.7% of its sessions, where 2.6% is allowed. It had passed at 7f485e4. Five fixes had changed the histories of honest large swarms, and which of them
 is to blame was not traced, nor whether they only reshuffled the seed. So all five were undone: [K1e](bugs/k1e-a-replay-s-last-step-runs-over.md), [K1f](bugs/k1f-a-bridge-outlives-its-route.md),
 [P9h2](bugs/p9h2-a-cut-between-very-distant-peers.md), [P9p](bugs/p9p-a-bridge-sends-all-rows-again.md) and [K14f](bugs/k14f-holes-on-the-worst-links.md). K1e should be the first to come back.
-**The runs of 913d11d3, c586f497 and f9954d7d, here and in [fuzzer.md](fuzzer.md), had some or all of those fixes. The audit has not run without them since 7f485e4.**
+**The runs of 913d11d3, c586f497 and f9954d7d, here and in [fuzzer.md](fuzzer.md), had some or all of those fixes.**
 
 At 913d11d3, on seeds 971 and 972, 37 of 39 runs broke nothing, and among honest nodes none of 1,068,526 tokens was wrong. `deceived` showed K1b and a wait of 16 s beside the liar, and `drawn:971` three waits of up to 12 s.
 
