@@ -59,6 +59,7 @@ class Answer:
         self.tokens = [token for chunk in chunks for token in chunk["choices"][0]["token_ids"]]
         assert chunks, last
         self.unverified, self.error = chunks[-1].get("unverified_blocks"), last.get("error")
+        assert self.error or "data: [DONE]" in lines, lines[-3:]
         self.cached = None if self.error else last["usage"]["prompt_tokens_details"]["cached_tokens"]
         self.expected = reference(prompt, max_tokens, chunks[-1]["model"], **SAMPLING)
         self.is_exact = not self.error and {"tokens": self.tokens, "digest": chunks[-1]["digest"]} == self.expected
