@@ -6,7 +6,10 @@ have the machine to themselves afterwards. No test, limit or seed changed.
 ## The problem
 
 `.ci/run` took 48 to 61 minutes on 32 cores. The gate's 106 jobs cost about 25,000 s of CPU, `overload` alone 6,000, and all were run each time, though about 225 of 384
-commits had left the simulation alone. The aim is 20 minutes with kept results, and 45 without. **Neither has been measured on an idle machine.**
+commits had left the simulation alone. The aim is 20 minutes with kept results, and 45 without.
+
+**At 31e4ad4f a run with no kept results took 37 minutes,** beside other work and with its dependencies built. Building those had taken 7 more. The gate took 22 minutes, and the tests on real clocks 15 after it.
+Those now bound a run with kept results, which also needs the deterministic tests first.
 
 ## What each change gained alone
 
