@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks every model family against Hugging Face transformers, from a folder and from GGUF.
 
-    pip install torch transformers sentencepiece
+    pip install torch transformers sentencepiece compressed-tensors
     cargo build --release
     scripts/check-families.py PATH/TO/llama.cpp [--write]
 
@@ -11,6 +11,7 @@ and far past the sliding window. `--write` records the narrower checkpoints and 
 """
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -20,6 +21,7 @@ from pathlib import Path
 import tokenizers
 import torch
 import transformers
+from compressed_tensors.compressors import pack_to_int32
 from safetensors.torch import load_file, save_file
 from transformers.integrations.mxfp4 import convert_moe_packed_tensors
 
@@ -46,6 +48,13 @@ DEEPSEEK = {
 UNGROUPED = {"n_group": 1, "topk_group": 1, "routed_scaling_factor": 2.827}
 GLM = {**UNGROUPED, "n_routed_experts": 8, "num_experts_per_tok": 3, "moe_intermediate_size": 32, "first_k_dense_replace": 1,
        "num_nextn_predict_layers": 0}
+GEMMA = {
+    "sliding_window": WINDOW, "layer_types": ["sliding_attention", "full_attention"],
+    "query_pre_attn_scalar": 16, "tie_word_embeddings": True,
+    "rope_parameters": {"full_attention": {"rope_type": "linear", "rope_theta": 5000.0, "factor": 8.0},
+                        "sliding_attention": {"rope_type": "default", "rope_theta": 10000.0}}}
+QWEN_VL = {"rope_parameters": {"rope_type": "default", "rope_theta": 5000.0, "mrope_section": [4, 2, 2],
+                               "mrope_interleaved": True}}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -59,19 +68,35 @@ CHECKPOINTS = {
     "gpt-oss": ("gpt_oss", GPT_OSS),
     "gpt-oss-mxfp4": ("gpt_oss", GPT_OSS),
     "deepseek-v3": ("deepseek_v3", DEEPSEEK),
-    "gemma3": ("gemma3_text", {
-        "sliding_window": WINDOW, "layer_types": ["sliding_attention", "full_attention"],
-        "query_pre_attn_scalar": 16, "tie_word_embeddings": True,
-        "rope_parameters": {"full_attention": {"rope_type": "linear", "rope_theta": 5000.0, "factor": 8.0},
-                            "sliding_attention": {"rope_type": "default", "rope_theta": 10000.0}}}),
+    "gemma3": ("gemma3_text", GEMMA),
     "glm-4.5": ("glm4_moe", {**GLM, "attention_bias": True, "use_qk_norm": True}),
     "kimi-k2": ("deepseek_v3", {**DEEPSEEK, **UNGROUPED,
                                 "rope_parameters": {**DEEPSEEK["rope_parameters"], "beta_fast": 1.0, "beta_slow": 1.0}}),
     "deepseek-v3-fp8": ("deepseek_v3", {**DEEPSEEK, "q_lora_rank": None}),
+    "minimax-m2": ("minimax_m2", {**EXPERTS, "rotary_dim": 8, "scoring_func": "sigmoid"}),
+    "kimi-k2.5-int4": ("deepseek_v3", {**DEEPSEEK, **UNGROUPED, "n_routed_experts": 4, "num_experts_per_tok": 2}),
+    "gemma3-vision": ("gemma3_text", GEMMA),
+    "mistral3": ("mistral", {"sliding_window": None}),
+    "qwen3-vl": ("qwen3_vl_text", QWEN_VL),
+    "qwen3-vl-moe": ("qwen3_vl_moe_text", {**QWEN_VL, "num_experts": 4, "num_experts_per_tok": 2,
+                                           "moe_intermediate_size": 64}),
+}
+VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
+QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
+               "num_position_embeddings": 4, "deepstack_visual_indexes": [0]}
+# Those that also see pictures: the whole model's `model_type` and settings.
+WRAPPERS = {
+    "kimi-k2.5-int4": ("kimi_k25", {"vision_config": {**VISION, "pos_emb_height": 2, "pos_emb_width": 2},
+                                    "projection_hidden_size": 8}),
+    "gemma3-vision": ("gemma3", {"vision_config": {**VISION, "image_size": 4}, "mm_tokens_per_image": 4}),
+    "mistral3": ("mistral3", {"vision_config": {**VISION, "model_type": "pixtral", "image_size": 4},
+                              "image_token_index": VOCABULARY}),
+    "qwen3-vl": ("qwen3_vl", {"vision_config": QWEN_VISION}),
+    "qwen3-vl-moe": ("qwen3_vl_moe", {"vision_config": QWEN_VISION}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
-                  "gemma3": {"layer_types": ["sliding_attention"] * 2}}
+                  **dict.fromkeys(["gemma3", "gemma3-vision"], {"layer_types": ["sliding_attention"] * 2})}
 
 # The converter knows tokenizers by a hash, and ours is none of them.
 CONVERT = """
@@ -92,7 +117,12 @@ def make_model(name, width, **changes):
               "num_key_value_heads": 2, "head_dim": 16, "vocab_size": VOCABULARY, "max_position_embeddings": 512,
               "bos_token_id": 0, "eos_token_id": 1, "pad_token_id": None}
     config = transformers.AutoConfig.for_model(kind, **json.loads(json.dumps({**common, **settings, **changes})))
-    model = transformers.AutoModelForCausalLM.from_config(config, attn_implementation="eager").eval()
+    maker = transformers.AutoModelForCausalLM
+    if name in WRAPPERS:
+        config.tie_word_embeddings = is_tied = settings.get("tie_word_embeddings", False)
+        whole = {**json.loads(json.dumps(WRAPPERS[name][1])), "text_config": config, "tie_word_embeddings": is_tied}
+        config, maker = transformers.AutoConfig.for_model(WRAPPERS[name][0], **whole), transformers.AutoModelForImageTextToText
+    model = maker.from_config(config, attn_implementation="eager").eval()
     torch.manual_seed(1)
     for key, tensor in model.state_dict().items():
         steps = torch.randint(-3, 4, tensor.shape) / 2
@@ -174,6 +204,28 @@ def to_fp8(model, folder):
     return type(model).from_pretrained(plain, dtype=torch.float32, attn_implementation="eager")
 
 
+def to_int4(model, folder):
+    """Gives the experts random codes, in the form that Moonshot publishes."""
+    def change(key, tensor):
+        key = key.replace("model.blocks.", "model.layers.")
+        if ".experts." not in key:
+            return {key: tensor}
+        codes = torch.randint(-8, 8, tensor.shape, dtype=torch.int8)
+        scales = ((1 + torch.rand(len(tensor), len(tensor[0]) // 32)) * tensor.float().std() / 7).bfloat16()
+        block, expert, matrix = re.search(r"(layers\.\d+\.mlp\.experts)\.(\d+)\.(\w+)", key).groups()
+        gate, up = model.state_dict()[f"model.language_model.{block}.gate_up_proj"][int(expert)].chunk(2)
+        down = model.state_dict()[f"model.language_model.{block}.down_proj"][int(expert)]
+        {"gate_proj": gate, "up_proj": up, "down_proj": down}[matrix].copy_(codes * scales.float().repeat_interleave(32, 1))
+        return {key + "_packed": pack_to_int32(codes, 4), key + "_scale": scales, key + "_shape": torch.tensor(tensor.shape)}
+
+    weights = {"type": "int", "num_bits": 4, "symmetric": True, "strategy": "group", "group_size": 32}
+    quantisation = {"quant_method": "compressed-tensors", "format": "pack-quantized",
+                    "config_groups": {"group_0": {"targets": ["Linear"], "weights": weights}}}
+    text = json.loads((folder / "config.json").read_text())["text_config"]
+    text |= {"model_type": "kimi_k2", "architectures": ["DeepseekV3ForCausalLM"], "quantization_config": quantisation}
+    rewrite(folder, {"text_config": text, "architectures": ["KimiK25ForConditionalGeneration"]}, change)
+
+
 def logits(model):
     with torch.no_grad():
         return model(torch.tensor([TOKENS])).logits[0, POSITIONS]
@@ -195,6 +247,10 @@ def build(name, width, llama_cpp, out):
         return {"folder": theirs}
     if name.endswith("mxfp4"):
         to_mxfp4(model, folder)
+    if name.endswith("int4"):
+        to_int4(model, folder)
+    if name == "qwen3-vl-moe":  # Qwen publishes its experts transposed, and transformers does not save them so.
+        rewrite(folder, {}, lambda key, it: {key: it.mT.contiguous() if "mlp.experts" in key else it})
     flags = ["--outtype", "bf16", "--split-max-tensors", "16", "--outfile", out / "model.gguf"]
     run = subprocess.run([sys.executable, "-c", CONVERT, llama_cpp, folder, *flags], capture_output=True, text=True)
     assert run.returncode == 0, run.stderr

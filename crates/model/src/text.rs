@@ -24,7 +24,7 @@ pub const TURN_ENDS: [&str; 8] = [
     "<|call|>",
     "<end_of_turn>",
 ];
-const MORE_TURN_ENDS: [&str; 8] = [
+const MORE_TURN_ENDS: [&str; 9] = [
     "</s>",
     "<|eot|>",
     "<|eom|>",
@@ -33,6 +33,7 @@ const MORE_TURN_ENDS: [&str; 8] = [
     "<｜end▁of▁sentence｜>",
     "<|observation|>",
     "<|user|>",
+    "[e~[",
 ];
 /// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
 const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];
@@ -236,7 +237,7 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.
-fn byte_of(letter: char) -> Option<u8> {
+pub fn byte_of(letter: char) -> Option<u8> {
     let mut unprintable = (0..=0x20).chain(0x7f..=0xa0).chain([0xad]);
     u8::try_from(letter).ok().or_else(|| unprintable.nth(letter as usize - 0x100))
 }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CallFormat {
     pub open: String,
+    /// Whether each name is followed by a colon and the call's number, as Kimi's are.
+    pub is_numbered: bool,
     pub middle: String,
     /// `None` if the arguments are a JSON object.
     pub tags: Option<ArgumentTags>,
@@ -46,6 +48,7 @@ impl CallFormat {
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         CallFormat {
             open: open.into(),
+            is_numbered: false,
             middle: "\", \"arguments\": ".into(),
             tags: None,
             between: Some(format!("{close}\n{open}")),
@@ -143,7 +146,8 @@ impl CallFormat {
     }
 
     pub(super) fn write(&self, name: &str, arguments: &str) -> String {
-        [&self.open, name, &self.middle, arguments, &self.close].concat()
+        let number = if self.is_numbered { ":0" } else { "" };
+        [self.open.as_str(), name, number, &self.middle, arguments, &self.close].concat()
     }
 }
 

@@ -44,7 +44,16 @@ pub(super) fn restore_preambles(prompt: &str) -> String {
 pub(super) fn call_format() -> CallFormat {
     let (open, middle) = ([CALL_CHANNELS[0], RECIPIENT].concat(), CALL_HEADER_ENDS[0].into());
     let support = Support::Full(CallShape::default());
-    CallFormat { open, middle, tags: None, between: None, close: String::new(), support, own_marker: None }
+    CallFormat {
+        open,
+        is_numbered: false,
+        middle,
+        tags: None,
+        between: None,
+        close: String::new(),
+        support,
+        own_marker: None,
+    }
 }
 
 /// For a call that will be written as text: its thoughts become a message before it.

@@ -2,6 +2,7 @@
 //! the stack, nor memory, nor what one comparison costs.
 
 use super::json::Json;
+use super::lists;
 use crate::sandbox::Service;
 use minijinja::value::{Kwargs, Object, ObjectRepr, Serde, Value, ValueKind};
 use minijinja::{Environment, Error, ErrorKind, syntax::SyntaxConfig};
@@ -62,6 +63,7 @@ fn render(
     jinja.set_fuel(Some(fuel));
     jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
     jinja.add_filter("tojson", tojson);
+    jinja.add_function("namespace", lists::namespace);
     jinja.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
     jinja.add_function("strftime_now", move |format: &str| strftime(unix_seconds, format));
     // Our own nesting comes on top of the request's, whose depth has been limited.

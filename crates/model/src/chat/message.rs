@@ -73,7 +73,23 @@ pub(crate) struct CallShape {
     /// The arguments as text rather than as an object.
     pub has_string_arguments: bool,
     pub has_null_content: bool,
+    /// Ids such as `functions.NAME:0`. Kimi's templates write a call's id and not its name.
+    pub has_named_ids: bool,
 }
+
+impl CallShape {
+    /// What a template gets for the `id` that we gave a call of the tool `name`.
+    fn id(self, id: &str, name: &str) -> String {
+        let number = id.strip_prefix(ID_STEM).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1));
+        match number.filter(|_| self.has_named_ids) {
+            Some(number) => format!("functions.{name}:{number}"),
+            None => id.into(),
+        }
+    }
+}
+
+/// Our ids for calls are this and a number, from 1 on.
+pub(super) const ID_STEM: &str = "call";
 
 impl ChatMessage {
     /// A turn that is only text.
@@ -91,7 +107,7 @@ impl ChatMessage {
         let role = if self.is_system() { "system" } else { &self.role };
         let mut json = json!({"role": role, "content": self.content});
         if !self.tool_calls.is_empty() {
-            json["tool_calls"] = self.tool_calls.iter().map(ToolCall::to_json).collect();
+            json["tool_calls"] = self.tool_calls.iter().map(|call| call.to_json(shape)).collect();
             if shape.has_null_content {
                 json["content"] = Value::Null;
             }
@@ -102,7 +118,9 @@ impl ChatMessage {
                 json[field] = self.thoughts.as_str().into();
             }
         }
-        for (field, value) in [("tool_call_id", &self.tool_call_id), ("name", &self.name)] {
+        let call_id =
+            self.tool_call_id.as_ref().map(|id| shape.id(id, self.name.as_deref().unwrap_or_default()));
+        for (field, value) in [("tool_call_id", &call_id), ("name", &self.name)] {
             if let Some(value) = value {
                 json[field] = value.as_str().into();
             }
@@ -168,9 +186,9 @@ impl ToolCall {
     }
 
     /// The arguments are text here. Where a template wants an object, that is made as it runs.
-    fn to_json(&self) -> Value {
-        let arguments = self.spaced_arguments();
-        json!({"id": self.id, "type": "function", "function": {"name": self.name, "arguments": arguments}})
+    fn to_json(&self, shape: CallShape) -> Value {
+        let (id, arguments) = (shape.id(&self.id, &self.name), self.spaced_arguments());
+        json!({"id": id, "type": "function", "function": {"name": self.name, "arguments": arguments}})
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod harmony;
 mod jinja;
 mod json;
 mod layout;
+mod lists;
 mod message;
 pub(crate) mod parameter;
 mod probe;
@@ -25,7 +26,7 @@ pub(crate) use jinja::Jinja;
 pub(crate) use json::{Json, take_written};
 pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
-use message::{CallShape, LONGEST_NAME};
+use message::{CallShape, ID_STEM, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
 pub use template::ChatTemplate;
@@ -152,7 +153,7 @@ fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
     for message in &mut messages {
         for call in &mut message.tool_calls {
             count += 1;
-            let old_id = std::mem::replace(&mut call.id, format!("call{count:05}"));
+            let old_id = std::mem::replace(&mut call.id, format!("{ID_STEM}{count:05}"));
             calls_by_old_id.insert(old_id, (call.id.clone(), call.name.clone()));
         }
         if let Some((id, name)) = message.tool_call_id.as_ref().and_then(|id| calls_by_old_id.get(id)) {

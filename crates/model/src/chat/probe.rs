@@ -38,11 +38,15 @@ pub(super) fn taught_format(template: &ChatTemplate) -> CallFormat {
 }
 
 fn probes(template: &ChatTemplate) -> impl Iterator<Item = Probe<'_>> {
-    let shapes = [(false, false), (true, false), (false, true), (true, true)];
-    shapes.into_iter().map(move |(has_string_arguments, has_null_content)| Probe {
-        template,
-        shape: CallShape { has_string_arguments, has_null_content },
-    })
+    let plain = [(false, false), (true, false), (false, true), (true, true)].map(
+        |(has_string_arguments, has_null_content)| CallShape {
+            has_string_arguments,
+            has_null_content,
+            has_named_ids: false,
+        },
+    );
+    let named = CallShape { has_named_ids: true, ..CallShape::default() };
+    plain.into_iter().chain([named]).map(move |shape| Probe { template, shape })
 }
 
 struct Probe<'a> {
@@ -58,7 +62,8 @@ impl Probe<'_> {
         let start = common_prefix(before_answer, &called);
         let (open, rest) = called[start..].split_once(NAMES[0])?;
         let (middle, tail) = split(rest)?;
-        let open = self.after_thoughts(open);
+        let (open, after_number) = (self.after_thoughts(open), middle.strip_prefix(":0"));
+        let after_number = after_number.filter(|_| self.shape.has_named_ids);
 
         let twice = self.render("", &[arguments; 2]);
         let around_second = twice
@@ -81,7 +86,8 @@ impl Probe<'_> {
         let support = if called.contains(DESCRIPTION) { Support::Full } else { Support::History };
         is_usable.then(|| CallFormat {
             open: open.trim_start().into(),
-            middle: middle.into(),
+            is_numbered: after_number.is_some(),
+            middle: after_number.unwrap_or(middle).into(),
             tags: None,
             between: between.map(Into::into),
             close: close.into(),
@@ -221,7 +227,7 @@ mod tests {
             (format.write("f", "{}").as_str(), format.support),
             (
                 "<|calls|>f<|is|>{};",
-                Support::Full(CallShape { has_string_arguments: true, has_null_content: false })
+                Support::Full(CallShape { has_string_arguments: true, ..CallShape::default() })
             )
         );
     }

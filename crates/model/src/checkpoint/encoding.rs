@@ -8,21 +8,24 @@ use relay_kernels::Format;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// Weights that share a scale in MXFP4, and the bytes that their codes take.
+/// Weights that share a scale in MXFP4 and Q4_0, and the bytes that their codes take.
 pub const MXFP4_GROUP: usize = 32;
-const MXFP4_CODE_BYTES: usize = MXFP4_GROUP / 2;
+const CODE_BYTES: usize = MXFP4_GROUP / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Encoding {
     /// Row after row.
     Rows(Format),
-    /// Each matrix of a stack transposed, in floats. So gpt-oss's unquantised experts are stored.
+    /// Each matrix of a stack transposed, in floats. So gpt-oss's unquantised experts are stored, and Qwen3-VL's.
     Columns(Format),
     /// The codes of the whole stack and then its scales, as in gpt-oss's safetensors.
     SplitMxfp4,
     /// For each matrix, 8-bit floats (E4M3) and then a scale, itself a float, for each tile of this many outputs and inputs,
     /// as in DeepSeek-V3's safetensors. It is loaded as BF16, as DeepSeek's own conversion does.
     Fp8 { tile: [u16; 2], scales: Format },
+    /// For each matrix, 4-bit integers that are 8 too large, and then a 16-bit scale for each group of this many inputs, as
+    /// `compressed-tensors` stores Kimi K2.5's experts. It is loaded as Q4_0, which has the same codes.
+    Int4 { group: u16, scales: Format },
 }
 
 impl Encoding {
@@ -42,6 +45,11 @@ impl Encoding {
                 let scale_bytes = tiles(tensor, tile).iter().product::<usize>() * float_bytes(scales)?;
                 Some(weights + weights / (outputs(tensor) * inputs) * scale_bytes)
             }
+            Encoding::Int4 { group, scales } => {
+                let group = usize::from(group);
+                let fits = group.is_multiple_of(2 * CODE_BYTES) && inputs.is_multiple_of(group);
+                (fits && float_bytes(scales) == Some(2)).then(|| weights / 2 + weights / group * 2)
+            }
         }
     }
 
@@ -58,7 +66,7 @@ impl Encoding {
     pub fn ranges_of(self, index: usize, count: usize, stored_bytes: usize) -> Vec<Range<usize>> {
         let share =
             |start: usize, bytes: usize| start + bytes / count * index..start + bytes / count * (index + 1);
-        let codes = stored_bytes / (1 + MXFP4_CODE_BYTES) * MXFP4_CODE_BYTES;
+        let codes = stored_bytes / (1 + CODE_BYTES) * CODE_BYTES;
         match self {
             Encoding::SplitMxfp4 => vec![share(0, codes), share(codes, stored_bytes - codes)],
             _ => vec![share(0, stored_bytes)],
@@ -74,6 +82,7 @@ impl Encoding {
             }
             Encoding::SplitMxfp4 => join_mxfp4(&stored),
             Encoding::Fp8 { tile, scales } => widen_fp8(tensor, &stored, tile, scales),
+            Encoding::Int4 { group, scales } => join_int4(tensor, &stored, group.into(), scales),
         };
         Table { format: self.format(), inputs: tensor.inputs(), bytes }
     }
@@ -94,6 +103,7 @@ impl Encoding {
             Encoding::Rows(format) | Encoding::Columns(format) => format,
             Encoding::SplitMxfp4 => Format::MXFP4,
             Encoding::Fp8 { .. } => Format::BF16,
+            Encoding::Int4 { .. } => Format::Q4_0,
         }
     }
 }
@@ -128,20 +138,41 @@ fn transpose(tensor: &Tensor, stored: &[u8], size: usize) -> Vec<u8> {
     rows
 }
 
-/// To GGML's units: a scale, and then bytes that hold codes `i` and `i + 16`. Here they hold `2i` and `2i + 1`.
+/// To GGML's units: a scale, and then its codes.
 fn join_mxfp4(stored: &[u8]) -> Vec<u8> {
-    let (codes, scales) = stored.split_at(stored.len() / (1 + MXFP4_CODE_BYTES) * MXFP4_CODE_BYTES);
+    let (codes, scales) = stored.split_at(stored.len() / (1 + CODE_BYTES) * CODE_BYTES);
     let mut units = vec![0; stored.len()];
-    let groups = codes.par_chunks_exact(MXFP4_CODE_BYTES).zip(scales);
-    units.par_chunks_exact_mut(1 + MXFP4_CODE_BYTES).zip(groups).for_each(|(unit, (codes, &scale))| {
-        let code = |i: usize| codes[i / 2] >> (i % 2 * 4) & 15;
+    let groups = codes.par_chunks_exact(CODE_BYTES).zip(scales);
+    units.par_chunks_exact_mut(1 + CODE_BYTES).zip(groups).for_each(|(unit, (codes, &scale))| {
         unit[0] = scale;
-        unit[1..]
-            .iter_mut()
-            .enumerate()
-            .for_each(|(i, byte)| *byte = code(i) | code(i + MXFP4_CODE_BYTES) << 4);
+        pair_halves(codes, &mut unit[1..]);
     });
     units
+}
+
+/// Likewise. Q4_0's scales are F16, which holds any BF16 from 2⁻¹⁷ to 65,504 exactly.
+fn join_int4(tensor: &Tensor, stored: &[u8], group: usize, scales: Format) -> Vec<u8> {
+    const UNIT_BYTES: usize = size_of::<f16>() + CODE_BYTES;
+    let weights = outputs(tensor) * tensor.inputs();
+    let matrices = stored.chunks_exact(weights / 2 + weights / group * 2);
+    let mut units = vec![0; tensor.weights() / (2 * CODE_BYTES) * UNIT_BYTES];
+    for (units, matrix) in units.chunks_exact_mut(weights / (2 * CODE_BYTES) * UNIT_BYTES).zip(matrices) {
+        let (codes, stored_scales) = matrix.split_at(weights / 2);
+        let scales = Encoding::Rows(scales).floats(stored_scales);
+        let pairs = units.par_chunks_exact_mut(UNIT_BYTES).zip(codes.par_chunks_exact(CODE_BYTES));
+        pairs.enumerate().for_each(|(index, (unit, codes))| {
+            let (scale, unit) = unit.split_at_mut(size_of::<f16>());
+            scale.copy_from_slice(&f16::from_f32(scales[index * 2 * CODE_BYTES / group]).to_le_bytes());
+            pair_halves(codes, unit);
+        });
+    }
+    units
+}
+
+/// From bytes that hold the codes `2i` and `2i + 1` to GGML's, which hold `i` and `i + 16`.
+fn pair_halves(neighbours: &[u8], halves: &mut [u8]) {
+    let code = |i: usize| neighbours[i / 2] >> (i % 2 * 4) & 15;
+    halves.iter_mut().enumerate().for_each(|(i, byte)| *byte = code(i) | code(i + CODE_BYTES) << 4);
 }
 
 fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2], scales: Format) -> Vec<u8> {

@@ -4,6 +4,7 @@ use super::files::Folder;
 use super::gguf_header::Header;
 use super::gguf_tokenizer::Vocabulary;
 use super::import::{Contents, Stored, Tensors, add_tensors};
+use super::quantisation::Quantisation;
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
 use serde_json::Value;
@@ -17,7 +18,8 @@ pub fn read(folder: &Folder, name: &str) -> Result<Contents, String> {
     let vocabulary = Vocabulary::read(&metadata)?;
     let rope_divisors = stored.remove("rope_freqs.weight").map(read_rope_divisors).transpose()?;
     let tied_head = !stored.contains_key("output.weight");
-    let tensors = Tensors { dialect: Dialect::Gguf, stored, fp8_block: None };
+    let tensors =
+        Tensors { dialect: Dialect::Gguf, stored, quantisation: Quantisation::default(), has_columns: false };
     let settings = Settings {
         dialect: Dialect::Gguf,
         reader: Reader::new(Dialect::Gguf, &metadata),

@@ -9,6 +9,8 @@ use std::sync::Arc;
 /// The largest real header, with a vocabulary of 200,000, takes 13 MB. A stranger's must not fill the memory.
 const MOST_BYTES: u64 = 64 << 20;
 const MOST_VALUES: u64 = 4 << 20;
+/// Of arrays within arrays. Each takes some of the stack.
+const MOST_DEPTH: u8 = 16;
 
 /// How much is read at a time, which may be a request to a web server.
 const READ_BYTES: u64 = 1 << 20;
@@ -59,7 +61,7 @@ impl Reader<'_> {
         let mut metadata = Map::new();
         for _ in 0..key_count {
             let (key, kind) = (self.string()?, self.u32()?);
-            let value = self.value(kind)?;
+            let value = self.value(kind, 0)?;
             if metadata.get(&key).is_some_and(|earlier| *earlier != value) {
                 return Err(invalid(format!("it has two values for `{key}`")));
             }
@@ -86,8 +88,8 @@ impl Reader<'_> {
         Ok((name, Stored { kind, shape, file: self.file.clone(), offset: self.u64()? }))
     }
 
-    fn value(&mut self, kind: u32) -> io::Result<Value> {
-        const ARRAY: u32 = 9;
+    /// A value that lies within `depth` arrays.
+    fn value(&mut self, kind: u32, depth: u8) -> io::Result<Value> {
         self.values += 1;
         if self.values > MOST_VALUES {
             return Err(invalid("its metadata is too long"));
@@ -102,10 +104,11 @@ impl Reader<'_> {
             6 => float(f32::from_le_bytes(self.array()?).into()),
             7 => (self.array()? != [0]).into(),
             8 => self.string()?.into(),
-            ARRAY => match self.u32()? {
-                ARRAY => return Err(invalid("its metadata has an array of arrays")),
-                kind => (0..self.u64()?).map(|_| self.value(kind)).collect::<io::Result<_>>()?,
-            },
+            9 if depth == MOST_DEPTH => return Err(invalid("its metadata's arrays are nested too deeply")),
+            9 => {
+                let kind = self.u32()?;
+                (0..self.u64()?).map(|_| self.value(kind, depth + 1)).collect::<io::Result<_>>()?
+            }
             10 => self.u64()?.into(),
             11 => i64::from_le_bytes(self.array()?).into(),
             12 => float(f64::from_le_bytes(self.array()?)),

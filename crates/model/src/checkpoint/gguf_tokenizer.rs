@@ -1,7 +1,7 @@
 //! From a GGUF file's vocabulary to the `tokenizer.json` that it was made from.
 
-use super::gguf_tokenizer_keys;
-use super::pre_tokenizers::{PreTokenizer, byte_level};
+use super::pre_tokenizers::PreTokenizer;
+use super::{gguf_tokenizer_keys, merges};
 use crate::recommended;
 use crate::text::{TURN_ENDS, TextSettings, either_template};
 use crate::tokenizer::between;
@@ -13,11 +13,6 @@ const NORMAL: i64 = 1;
 const UNKNOWN: i64 = 2;
 const CONTROL: i64 = 3;
 const USER_DEFINED: i64 = 4;
-
-/// Each cut of each token is tried as a merge. Gemma 3's vocabulary, which is the largest of its kind, has about half
-/// a million merges, and its cuts have some tens of megabytes.
-const MOST_CUT_BYTES: u64 = 150_000_000;
-const MOST_MERGES: usize = 1_500_000;
 
 pub struct Vocabulary<'a> {
     metadata: &'a Value,
@@ -106,40 +101,20 @@ impl<'a> Vocabulary<'a> {
 
     /// GPT-2's kind, and whether such a model expects a first token of its own.
     fn byte_level(&self) -> Result<(Value, bool), String> {
-        let PreTokenizer { steps, normalizer, ignores_merges, starts_with_bos } =
-            PreTokenizer::named(self.string("pre"))?;
-        let merges: Vec<_> = list(self.metadata, "merges").iter().filter_map(Value::as_str).collect();
-        let tokenizer = json!({
-            "normalizer": normalizer,
-            "pre_tokenizer": {"type": "Sequence", "pretokenizers": steps},
-            "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "ignore_merges": ignores_merges},
-            "decoder": byte_level(true),
-        });
-        Ok((tokenizer, starts_with_bos))
+        let pre = PreTokenizer::named(self.string("pre"))?;
+        let merges = list(self.metadata, "merges").iter().filter_map(Value::as_str);
+        Ok((pre.tokenizer(json!(self.ids), merges.collect()), pre.starts_with_bos))
     }
 
     /// Llama 2's kind. It has scores in place of merges: of all neighbours, those merge first whose
     /// result scores highest.
     fn sentence_piece(&self) -> Result<Value, String> {
-        let too_many = || Err("its tokens can be cut in too many ways".into());
-        let cut_bytes = self.tokens.iter().map(|(text, _)| (text.len() as u64).saturating_pow(2));
-        if cut_bytes.fold(0, u64::saturating_add) > MOST_CUT_BYTES {
-            return too_many();
-        }
         let scores = list(self.metadata, "scores").iter().map(|score| score.as_f64().unwrap_or(f64::MIN));
         let mut scored: Vec<_> =
             self.tokens.iter().zip(scores).filter(|((_, kind), _)| *kind == NORMAL).collect();
         scored.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let cuts = scored
-            .iter()
-            .flat_map(|((text, _), _)| text.char_indices().skip(1).map(|(at, _)| text.split_at(at)));
-        let merges: Vec<_> = cuts
-            .filter(|(left, right)| self.ids.contains_key(left) && self.ids.contains_key(right))
-            .take(MOST_MERGES + 1)
-            .collect();
-        if merges.len() > MOST_MERGES {
-            return too_many();
-        }
+        let ranked = Vec::from_iter(scored.iter().map(|((text, _), _)| *text));
+        let merges = merges::of_ranked(&ranked, |text| self.ids.contains_key(text))?;
 
         let prefix = self.flag("add_space_prefix", true).then(|| json!({"type": "Prepend", "prepend": "▁"}));
         let spaces = json!({"type": "Replace", "pattern": {"String": " "}, "content": "▁"});

@@ -1,8 +1,9 @@
 //! Hugging Face folders: `config.json`, the tokenizer's files, and one or several safetensors files.
 
 use super::files::{File, Folder, check_plain};
-use super::hugging_face_text;
 use super::import::{Contents, Stored, Tensors, add_tensors};
+use super::quantisation::Quantisation;
+use super::{hugging_face_text, multimodal};
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
 use crate::text::TextSettings;
@@ -13,32 +14,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 pub fn read(folder: &Folder) -> Result<Contents, String> {
-    let json = json_file(folder, "config.json")?;
-    if json.is_null() {
+    let whole = json_file(folder, "config.json")?;
+    if whole.is_null() {
         return Err("it has no config.json".into());
     }
+    let inner = multimodal::text_config(&whole)?;
+    let json = inner.as_ref().unwrap_or(&whole);
     let family = Family::named(Dialect::HuggingFace, json["model_type"].as_str().unwrap_or("unnamed"))?;
-    let quantisation = &json["quantization_config"];
-    if let Some(other) =
-        quantisation["quant_method"].as_str().filter(|method| !["fp8", "mxfp4"].contains(method))
-    {
-        return Err(format!("its `quant_method` is `{other}`; use the original, or a GGUF file"));
-    }
-    let vocabulary =
-        usize::deserialize(&json["vocab_size"]).map_err(|_| "it lacks the setting `vocab_size`")?;
-    let reader = Reader::new(Dialect::HuggingFace, &json);
-    let may_tie = reader.get("tie_word_embeddings").unwrap_or(json["model_type"] == "gemma3_text");
+    let quantisation = Quantisation::read(&json["quantization_config"])?;
+    let reader = Reader::new(Dialect::HuggingFace, json);
+    let vocabulary = reader.get("vocab_size").ok_or("it lacks the setting `vocab_size`")?;
+    let may_tie = reader.get("tie_word_embeddings").unwrap_or(false);
 
     check_no_adapter(folder)?;
     let mut stored = tensors(folder)?;
+    if inner.is_some() {
+        stored = multimodal::text_tensors(stored)?;
+    }
     // A fine-tune may have trained a head of its own and kept the setting. transformers then uses that head.
     let tied_head = may_tie && !stored.contains_key("lm_head.weight");
     // Older checkpoints carry RoPE's frequencies, which follow from the settings.
     stored.retain(|name, _| !name.ends_with(".inv_freq"));
-    let fp8_block = Deserialize::deserialize(&quantisation["weight_block_size"])
-        .ok()
-        .filter(|tile: &[u16; 2]| !tile.contains(&0));
-    let tensors = Tensors { dialect: Dialect::HuggingFace, stored, fp8_block };
+    let has_columns = json["model_type"] == "gpt_oss";
+    let tensors = Tensors { dialect: Dialect::HuggingFace, stored, quantisation, has_columns };
     let settings = Settings {
         dialect: Dialect::HuggingFace,
         reader,
@@ -49,16 +47,16 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     };
     let generation = json_file(folder, "generation_config.json")?;
     // Older folders have these settings among the model's, and transformers then takes them from there.
-    let for_sampling = if generation.is_null() { &json } else { &generation };
+    let for_sampling = if generation.is_null() { json } else { &generation };
     recommended::check_generation_config(for_sampling)?;
-    let ends = [&json, &generation].map(|json| ids(&json["eos_token_id"]));
+    let ends = [&whole, json, &generation].map(|json| ids(&json["eos_token_id"]));
     Ok(Contents {
         config: family.config(&settings)?,
         draft_blocks: settings.draft_blocks(),
         end_tokens: BTreeSet::from_iter(ends.concat()).into_iter().collect(),
         text: TextSettings {
             sampling: recommended::in_generation_config(for_sampling),
-            ..hugging_face_text::read(folder, vocabulary)?
+            ..hugging_face_text::read(folder, vocabulary, inner.is_some())?
         },
         tensors,
     })

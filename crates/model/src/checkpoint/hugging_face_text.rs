@@ -3,6 +3,7 @@
 
 use super::files::Folder;
 use super::hugging_face::json_file;
+use super::tiktoken;
 use crate::family::unsupported;
 use crate::text::{TextSettings, either_template};
 use crate::tokenizer::with_first_token;
@@ -24,13 +25,15 @@ struct Added {
     normalized: bool,
 }
 
-pub fn read(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
+/// A folder that `has_processor`, for pictures, may have its template among that one's files.
+pub fn read(folder: &Folder, vocabulary: usize, has_processor: bool) -> Result<TextSettings, String> {
+    let mut config = fields(folder, "tokenizer_config.json")?;
     let mut tokenizer = folder.text("tokenizer.json")?;
     // A vocabulary of 256 needs none: it is bytes, as `relay export` writes it.
     if tokenizer.is_none() && vocabulary != 256 {
-        return Err("it has no tokenizer.json".into());
+        let ranks = folder.text(tiktoken::FILE)?.ok_or("it has no tokenizer.json")?;
+        tokenizer = Some(tiktoken::tokenizer(&ranks, &config, vocabulary)?);
     }
-    let mut config = fields(folder, "tokenizer_config.json")?;
     if config.get("split_special_tokens").is_some_and(|value| *value == true) {
         return Err(unsupported("split_special_tokens", &true.into()));
     }
@@ -49,7 +52,9 @@ pub fn read(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> 
     // DeepSeek-V3's first token is named only here, and not in `tokenizer.json`.
     let wants_first =
         tokenizer.as_ref().filter(|_| config.get("add_bos_token").is_some_and(|it| *it == true));
-    let template = template(folder, config.get("chat_template").unwrap_or(&Value::Null))?;
+    let of_processor = if has_processor { json_file(folder, "chat_template.json")? } else { Value::Null };
+    let in_config = of_processor.get("chat_template").or(config.get("chat_template"));
+    let template = template(folder, in_config.unwrap_or(&Value::Null))?;
     Ok(TextSettings {
         tokenizer: wants_first.and_then(|plain| with_first_token(plain, &token("bos_token"))).or(tokenizer),
         chat_template: template.map(|source| with_roles(&source, &roles)),

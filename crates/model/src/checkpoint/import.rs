@@ -4,6 +4,7 @@ use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
 use super::manifest::{Listing, Manifest};
 use super::names::{EXPERT, block_prefix, stored_names};
+use super::quantisation::Quantisation;
 use crate::Part;
 use crate::decoder::{Config, Tensor};
 use crate::family::Dialect;
@@ -25,8 +26,9 @@ pub struct Tensors {
     pub dialect: Dialect,
     /// By the files' own names.
     pub stored: BTreeMap<String, Stored>,
-    /// The outputs and inputs that share a scale, if matrices are in FP8.
-    pub fp8_block: Option<[u16; 2]>,
+    pub quantisation: Quantisation,
+    /// Whether stacks are stored transposed even if they are square, so that their shapes cannot tell.
+    pub has_columns: bool,
 }
 
 /// A tensor in a file.
@@ -85,8 +87,8 @@ impl Tensors {
     }
 
     fn has(&self, name: &str) -> bool {
-        self.stored.contains_key(&name.replace(EXPERT, "0"))
-            || self.stored.contains_key(&format!("{name}_blocks"))
+        let name = name.replace(EXPERT, "0");
+        ["", "_blocks", "_packed"].iter().any(|ending| self.stored.contains_key(&format!("{name}{ending}")))
     }
 
     /// Removes what the files hold of `tensor`, adds its bytes to `extents`, and says how they are encoded.
@@ -106,7 +108,7 @@ impl Tensors {
         let mut encodings = (0..tensor.shape[0]).map(take).collect::<Result<Vec<_>, _>>()?;
         encodings.dedup();
         match encodings[..] {
-            [encoding @ (Encoding::Rows(_) | Encoding::Fp8 { .. })] => Ok(encoding),
+            [encoding @ (Encoding::Rows(_) | Encoding::Fp8 { .. } | Encoding::Int4 { .. })] => Ok(encoding),
             _ => Err(format!("its tensors `{name}` are not all stored alike")),
         }
     }
@@ -137,6 +139,11 @@ impl Tensors {
     ) -> Result<Encoding, String> {
         let (weights, mut shape) = (tensor.weights(), tensor.shape.clone());
         let last = shape.len() - 1;
+        if let (Some(group), [_, _]) = (self.quantisation.int4_group, &shape[..])
+            && self.stored.contains_key(&format!("{name}_packed"))
+        {
+            return self.take_int4(name, tensor, group, extents);
+        }
         if !self.stored.contains_key(name) && self.has(name) && tensor.is_matrix {
             shape[last] /= MXFP4_GROUP;
             let codes_shape = [&shape[..], &[MXFP4_GROUP / 2]].concat();
@@ -145,7 +152,7 @@ impl Tensors {
             return Ok(Encoding::SplitMxfp4);
         }
         let kind = self.stored.get(name).ok_or_else(|| lacks(name))?.kind.clone();
-        if let ("F8_E4M3", Some(tile), [_, _]) = (kind.as_str(), self.fp8_block, &shape[..]) {
+        if let ("F8_E4M3", Some(tile), [_, _]) = (kind.as_str(), self.quantisation.fp8_tile, &shape[..]) {
             let tiles = encoding::tiles(tensor, tile);
             extents.push(self.extent(name, &kind, &shape, weights)?);
             let name = format!("{name}_scale_inv");
@@ -160,7 +167,8 @@ impl Tensors {
                 Format::ALL
             ));
         };
-        let encoding = if self.dialect == Dialect::HuggingFace && tensor.is_matrix && shape.len() == 3 {
+        let is_stack = self.dialect == Dialect::HuggingFace && tensor.is_matrix && shape.len() == 3;
+        let encoding = if is_stack && (self.has_columns || self.stored[name].shape != shape) {
             shape.swap(1, 2);
             Encoding::Columns(format)
         } else {
@@ -170,6 +178,39 @@ impl Tensors {
         let bytes =
             bytes.ok_or_else(|| format!("`{name}` is stored as {kind}, which cannot hold {shape:?}"))?;
         extents.push(self.extent(name, &kind, &shape, bytes)?);
+        Ok(encoding)
+    }
+
+    /// A matrix of `compressed-tensors`, whose scales are each for a `group` of inputs.
+    fn take_int4(
+        &mut self,
+        name: &str,
+        tensor: &Tensor,
+        group: u16,
+        extents: &mut Vec<Extent>,
+    ) -> Result<Encoding, String> {
+        let (outputs, inputs, scales_name) = (tensor.shape[0], tensor.inputs(), format!("{name}_scale"));
+        let is_half = self.stored.get(&scales_name).is_some_and(|scales| scales.kind == "F16");
+        let (scales, groups) =
+            (if is_half { Format::F16 } else { Format::BF16 }, inputs / usize::from(group));
+        let encoding = Encoding::Int4 { group, scales };
+        if encoding.stored_bytes(tensor).is_none() {
+            return Err(format!("`{name}` has {inputs} inputs, which are no whole groups of {group}"));
+        }
+        extents.push(self.extent(
+            &format!("{name}_packed"),
+            "I32",
+            &[outputs, inputs / 8],
+            outputs * inputs / 2,
+        )?);
+        extents.push(self.extent(
+            &scales_name,
+            &format!("{scales:?}"),
+            &[outputs, groups],
+            outputs * groups * 2,
+        )?);
+        // It repeats what the settings say.
+        self.stored.remove(&format!("{name}_shape"));
         Ok(encoding)
     }
 

@@ -14,11 +14,15 @@ mod hugging_face_text;
 mod import;
 mod location;
 mod manifest;
+mod merges;
+mod multimodal;
 mod names;
 mod origin;
 mod outline;
 mod pre_tokenizers;
+mod quantisation;
 mod store;
+mod tiktoken;
 mod web;
 mod weights;
 

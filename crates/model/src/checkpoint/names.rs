@@ -32,7 +32,7 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("ffn_up", &["mlp.up_proj"]),
     ("ffn_down", &["mlp.down_proj"]),
     ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate"]),
-    ("exp_probs_b.bias", &["mlp.gate.e_score_correction_bias"]),
+    ("exp_probs_b.bias", &["mlp.gate.e_score_correction_bias", "block_sparse_moe.e_score_correction_bias"]),
     ("ffn_gate_exps", &["mlp.experts.{expert}.gate_proj", "block_sparse_moe.experts.{expert}.w1"]),
     ("ffn_up_exps", &["mlp.experts.{expert}.up_proj", "block_sparse_moe.experts.{expert}.w3"]),
     ("ffn_down_exps", &["mlp.experts.{expert}.down_proj", "block_sparse_moe.experts.{expert}.w2"]),

@@ -13,10 +13,10 @@ const THREE_DIGITS: &str = r"\p{N}{1,3}";
 
 #[derive(Default)]
 pub struct PreTokenizer {
-    pub steps: Vec<Value>,
-    pub normalizer: Value,
+    steps: Vec<Value>,
+    normalizer: Value,
     /// Whether a word that is in the vocabulary is one token, whatever the merges would make of it.
-    pub ignores_merges: bool,
+    ignores_merges: bool,
     /// Whether a text begins with a token of its own, if the file does not say.
     pub starts_with_bos: bool,
 }
@@ -58,6 +58,10 @@ impl PreTokenizer {
                 let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
                 PreTokenizer { ignores_merges: true, ..splitting(&[&pattern]) }
             }
+            "minimax-m2" => {
+                let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
+                PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&pattern]) }
+            }
             "deepseek-v3" => {
                 let words =
                     r"[!-/:-@\[-`{-~][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*";
@@ -70,10 +74,20 @@ impl PreTokenizer {
             other => return Err(format!("its way to cut text into words, `{other}`, is not supported")),
         })
     }
+
+    /// A `tokenizer.json` that cuts words so. `ids` is an object, with the id of each token.
+    pub fn tokenizer(&self, ids: Value, merges: Value) -> Value {
+        json!({
+            "normalizer": self.normalizer,
+            "pre_tokenizer": {"type": "Sequence", "pretokenizers": self.steps},
+            "model": {"type": "BPE", "vocab": ids, "merges": merges, "ignore_merges": self.ignores_merges},
+            "decoder": byte_level(true),
+        })
+    }
 }
 
 /// The step that writes bytes as letters. It may also cut words as GPT-2 does.
-pub fn byte_level(cuts_words: bool) -> Value {
+fn byte_level(cuts_words: bool) -> Value {
     json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": cuts_words})
 }
 

@@ -16,8 +16,17 @@ pub struct ExpertsConfig {
     pub shared_width: Option<usize>,
     /// Whether the router and the experts have biases.
     pub biased: bool,
-    /// Whether gate and up are stored as one tensor, in which their rows alternate.
-    pub interleaved: bool,
+    pub gate_up: GateUp,
+}
+
+/// How each expert's gate and up matrices are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GateUp {
+    Apart,
+    /// As one matrix, in which their rows alternate.
+    Interleaved,
+    /// As one matrix, the gate's rows first.
+    Halves,
 }
 
 /// Ends the stems of the shared network's tensors.
@@ -33,7 +42,7 @@ impl ExpertsConfig {
             activation,
             shared_width: None,
             biased: false,
-            interleaved: false,
+            gate_up: GateUp::Apart,
         }
     }
 
@@ -50,7 +59,7 @@ impl ExpertsConfig {
         let stack = |stem, outputs, inputs| Tensor::affine(stem, &[count, outputs, inputs], self.biased);
         let mut tensors = Tensor::affine("ffn_gate_inp", &[count, width], self.biased);
         tensors.extend(self.router.corrected.then(|| Tensor::bias("exp_probs_b", &[count])));
-        if self.interleaved {
+        if self.gate_up != GateUp::Apart {
             tensors.extend(stack("ffn_gate_up_exps", 2 * inner_width, width));
         } else {
             tensors.extend(stack("ffn_gate_exps", inner_width, width));
@@ -76,15 +85,15 @@ pub struct Experts {
 
 impl Experts {
     pub fn load(config: &ExpertsConfig, width: usize, source: &dyn Source) -> Experts {
-        let ExpertsConfig { router, inner_width, activation, shared_width, interleaved, .. } = *config;
+        let ExpertsConfig { router, inner_width, activation, shared_width, .. } = *config;
         let stack = |stem, outputs| Stack { source, stem, outputs, bias: source.bias(stem) };
-        let gate_up = match interleaved {
-            true => vec![stack("ffn_gate_up_exps", 2 * inner_width)],
-            false => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
+        let gate_up = match config.gate_up {
+            GateUp::Apart => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
+            GateUp::Interleaved | GateUp::Halves => vec![stack("ffn_gate_up_exps", 2 * inner_width)],
         };
         let down = [stack("ffn_down_exps", width)];
         let expert = |index| FeedForward {
-            gate_up: Stack::join(&gate_up, index, if interleaved { 2 } else { 1 }),
+            gate_up: Stack::join(&gate_up, index, if config.gate_up == GateUp::Interleaved { 2 } else { 1 }),
             activation,
             down: Stack::join(&down, index, 1),
         };

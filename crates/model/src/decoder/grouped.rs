@@ -12,14 +12,23 @@ pub struct GroupedConfig {
     pub head_width: usize,
     /// Whether queries, keys and values have biases.
     pub biased: bool,
-    /// Whether each query and key head passes an RMSNorm before RoPE.
-    pub normed: bool,
+    pub norms: HeadNorms,
+}
+
+/// The RMSNorms that queries and keys pass before RoPE.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HeadNorms {
+    None,
+    /// Each head by itself, all with the same weights.
+    Each,
+    /// One over all query heads, and one over all key heads.
+    Joint,
 }
 
 impl GroupedConfig {
     pub fn check(&self, heads: usize) -> Result<(), String> {
         check_sizes(&[
-            ("head width", self.head_width, if self.normed { 16 } else { 8 }),
+            ("head width", self.head_width, if self.norms == HeadNorms::None { 8 } else { 16 }),
             ("number of key-value heads", self.kv_heads, 1),
             ("number of heads", heads, self.kv_heads),
             ("width of all heads", heads.saturating_mul(self.head_width), 32),
@@ -37,7 +46,11 @@ impl GroupedConfig {
         let matrices = [("attn_q", heads), ("attn_k", self.kv_heads), ("attn_v", self.kv_heads)]
             .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
         let norms =
-            NORMS.into_iter().filter(|_| self.normed).map(|stem| Tensor::vector(stem, self.head_width));
+            NORMS.into_iter().zip([heads, self.kv_heads]).filter_map(|(stem, heads)| match self.norms {
+                HeadNorms::None => None,
+                HeadNorms::Each => Some(Tensor::vector(stem, self.head_width)),
+                HeadNorms::Joint => Some(Tensor::vector(stem, heads * self.head_width)),
+            });
         matrices.into_iter().flatten().chain(norms).collect()
     }
 }
@@ -63,7 +76,8 @@ impl Grouped {
         Grouped {
             geometry: config.geometry(heads),
             query_key_value: Affine::load(source, &["attn_q", "attn_k", "attn_v"], width),
-            norms: config.normed.then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
+            norms: (config.norms != HeadNorms::None)
+                .then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
         }
     }
 

@@ -9,9 +9,14 @@ pub fn of(model_type: &str) -> Value {
         "mixtral" => json!({"rms_norm_eps": 1e-5, "rope.rope_theta": 1e6}),
         "qwen2" | "qwen3" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "max_window_layers": 28}),
         "qwen3_moe" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "norm_topk_prob": false}),
+        "qwen3_vl_text" | "qwen3_vl_moe_text" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 500_000}),
+        "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
         "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
         "gemma3_text" => json!({
             "rms_norm_eps": 1e-6, "sliding_window": 4096, "rope.rope_theta": 1e6, "query_pre_attn_scalar": 256,
+            // The published folders that also see pictures leave these out.
+            "vocab_size": 262_208, "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 256,
+            "max_position_embeddings": 131_072, "tie_word_embeddings": true,
         }),
         "glm4_moe" => {
             json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})

@@ -3,8 +3,8 @@
 use super::rope::Ramp;
 use super::{Dialect, Family, Settings};
 use crate::decoder::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GroupedConfig, LayerConfig,
-    Pairing,
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig,
+    LayerConfig, Pairing,
 };
 
 pub const GPT_OSS: Family = Family { hugging_face: &["gpt_oss"], gguf: &["gpt-oss"], configure };
@@ -22,7 +22,7 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
             limit: settings.optional("swiglu_limit").unwrap_or(7.0),
         },
         biased: true,
-        interleaved: settings.dialect == Dialect::HuggingFace,
+        gate_up: if settings.dialect == Dialect::HuggingFace { GateUp::Interleaved } else { GateUp::Apart },
         ..ExpertsConfig::plain(
             settings.router()?.ok_or("it has no experts")?,
             settings.count("intermediate_size")?,

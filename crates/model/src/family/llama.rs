@@ -6,10 +6,10 @@ use crate::decoder::{AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, 
 pub const LLAMA: Family =
     Family { hugging_face: &["llama"], gguf: &[], configure: |settings| configure(settings, None) };
 
-/// GGUF calls all three `llama`.
+/// GGUF calls all three `llama`, or `mistral3` if the original also sees pictures.
 pub const MISTRAL: Family = Family {
     hugging_face: &["mistral", "mixtral"],
-    gguf: &["llama"],
+    gguf: &["llama", "mistral3"],
     configure: |settings| configure(settings, settings.window()),
 };
 

@@ -40,6 +40,7 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("rope.original_max_position_embeddings", "rope.scaling.original_context_length"),
     ("rope.beta_fast", "rope.scaling.yarn_beta_fast"),
     ("rope.beta_slow", "rope.scaling.yarn_beta_slow"),
+    ("rope.mrope_section", "rope.dimension_sections"),
     ("rope.truncate", "rope.scaling.yarn_truncate"),
 ];
 

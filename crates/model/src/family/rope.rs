@@ -34,7 +34,10 @@ impl Settings<'_> {
         let width = match self.dialect {
             Dialect::Gguf => self.count("qk_rope_head_dim")?,
             Dialect::HuggingFace => {
-                (self.required::<f32>("rope.partial_rotary_factor")? * head_width as f32) as usize
+                let share = self.optional::<f32>("rope.partial_rotary_factor");
+                let by_share = share.map(|share| (share * head_width as f32) as usize);
+                let width = by_share.or(self.optional("rotary_dim")).unwrap_or(head_width);
+                self.expect("rotary_dim", width).map(|()| width)?
             }
         };
         Ok(Rope {

@@ -69,14 +69,23 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
 fn calls_rules(format: &CallFormat, ending: &Ending) -> String {
     let between = format.between.as_deref().filter(|_| ending.may_repeat);
     let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
-    let call = each_tool(ending, |name| literal(&format!("{name}{}", format.middle)));
-    format!("calls: call {more} {}\ncall: {call}\n", literal(&format.close))
+    // One terminal each, since a name may begin with another and its number.
+    let header = |(index, name): (usize, &String)| {
+        let number = if format.is_numbered { "/:[0-9]{1,6}/" } else { "" };
+        format!("HEADER_{index}: {} {number} {}\n", literal(name), literal(&format.middle))
+    };
+    let headers: String = ending.tools.iter().enumerate().map(header).collect();
+    let call = each_tool(ending, |index, _| format!("HEADER_{index}"));
+    format!("calls: call {more} {}\ncall: {call}\n{headers}", literal(&format.close))
 }
 
 /// A choice of any tool's `header`, followed by its arguments.
-fn each_tool(ending: &Ending, header: impl Fn(&str) -> String) -> String {
-    let calls =
-        ending.tools.iter().enumerate().map(|(index, name)| format!("{} arguments_{index}", header(name)));
+fn each_tool(ending: &Ending, header: impl Fn(usize, &str) -> String) -> String {
+    let calls = ending
+        .tools
+        .iter()
+        .enumerate()
+        .map(|(index, name)| format!("{} arguments_{index}", header(index, name)));
     calls.collect::<Vec<_>>().join(" | ")
 }
 
@@ -84,7 +93,7 @@ fn each_tool(ending: &Ending, header: impl Fn(&str) -> String) -> String {
 fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String {
     let (answer, header) = (ending.json.as_deref().unwrap_or("WORDS"), any_of(&harmony::ANSWERS));
     let (channel, end) = (any_of(&harmony::CALL_CHANNELS), any_of(&harmony::CALL_HEADER_ENDS));
-    let call_header = |name: &str| {
+    let call_header = |_, name: &str| {
         let recipient = literal(&format!("{}{name}", harmony::RECIPIENT));
         format!("({channel} {recipient} | {recipient} {channel}) {end}")
     };

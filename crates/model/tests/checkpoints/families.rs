@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 25);
+    assert_eq!(cases.len(), 37);
     cases
 }
 
@@ -138,6 +138,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "gpt-oss-mxfp4/folder",
         "deepseek-v3-fp8/folder",
         "glm-4.5/folder",
+        "kimi-k2.5-int4/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

@@ -6,6 +6,7 @@ mod common;
 mod exactness;
 mod families;
 mod folders;
+mod multimodal;
 mod not_finite;
 mod refusals;
 mod text;

@@ -96,3 +96,18 @@ fn a_tokenizer_s_setting_that_is_not_obeyed_is_refused_by_its_name() {
     fs::write(dir.path().join("tokenizer.json"), tokenizer).unwrap();
     assert!(crate::open(dir.path()).load_ends().unwrap_err().to_string().contains("BPEDecoder"));
 }
+
+#[test]
+fn a_note_may_be_arrays_within_arrays_but_not_without_end() {
+    let dir = tempdir().unwrap();
+    let write = |depth| {
+        let (mut gguf, innermost) = (Gguf::tiny(1), list(4, [vec![7, 0, 0, 0]].into_iter()));
+        // An item has no type of its own before it.
+        let nested = (0..depth).fold(innermost, |inner, _| list(9, [inner[4..].to_vec()].into_iter()));
+        gguf.metadata.insert("general.tables", nested);
+        gguf.write(dir.path(), "nested.gguf")
+    };
+    let hash = |depth| crate::open(&write(depth)).checkpoint().unwrap().hash();
+    assert_eq!(hash(0), hash(3));
+    assert_refused(&write(5000), "nested too deeply");
+}

@@ -42,6 +42,9 @@ impl CallReader {
             State::Name => {
                 (self.tool, self.has_arguments) = (unread.take_whole(&calls.name_ends())?, false);
                 unread.skip(&[&calls.middle]);
+                if let Some(colon) = self.tool.rfind(':').filter(|_| calls.is_numbered) {
+                    self.tool.truncate(colon);
+                }
                 parts.calls.push(CallPiece::Begin(self.tool.clone()));
                 Some(if calls.tags.is_some() {
                     State::BeforeKey

@@ -37,3 +37,67 @@ fn a_call_that_begins_in_a_format_that_was_not_learnt_is_never_text() {
         }
     }
 }
+
+#[test]
+fn minimax_s_calls_share_one_pair_of_tags() {
+    let argument = r#"'<parameter name="' + k + '">' + text + '</parameter>
+'"#;
+    let open = r#"('
+<m:tool_call>
+' if loop.first else '') + '<invoke name="' + f.name + '">
+'"#;
+    let minimax = in_tags(
+        open,
+        argument,
+        "'</invoke>\n' + ('</m:tool_call>' if loop.last else '')",
+        "<think>\n{# </think> #}",
+    );
+    let answer = "Hm.\n</think>\n\nWait.\n<m:tool_call>\n<invoke name=\"f\">\n<parameter name=\"city\">Oslo</parameter>\n\
+                  </invoke>\n<invoke name=\"g\">\n</invoke>\n</m:tool_call>";
+    assert_eq!(minimax.read(&with_city(), answer), called("Hm.", "Wait.", &[oslo(), ("g", json!({}))]));
+}
+
+/// Moonshot's templates write the ids that they are given. Others' make them up, and keep them in a queue for the results.
+fn kimis() -> [Family; 2] {
+    let queued = "{% set id = 'functions.' + c.function.name + ':' ~ calls.count %}{% set calls.count = calls.count + 1 %}\
+                  {% set _ = calls.ids.append(id) %}{{ id }}";
+    [("{{ c.id }}", "m.tool_call_id"), (queued, "calls.ids.pop(0)")].map(|(id, result_id)| {
+        Family::new(&format!(
+            "{TOOLS}{{% set calls = namespace(ids=[], count=0) %}}{{% for m in messages %}}[{{{{ m.role }}}}]\
+             {{% if m.role == 'tool' %}}Return of {{{{ {result_id} }}}}:{{% endif %}}{{{{ m.content }}}}\
+             {{% for c in m.tool_calls %}}{{{{ '<|calls|>' if loop.first }}}}<|call|>{id}<|sep|>\
+             {{{{ c.function.arguments | tojson }}}}<|end|>{{% endfor %}}<|eos|>{{% endfor %}}\
+             {{% if add_generation_prompt %}}[assistant]<think>{{# </think> #}}{{% endif %}}"
+        ))
+    })
+}
+
+#[test]
+fn kimi_names_a_call_only_in_its_id() {
+    for kimi in kimis() {
+        let mut request = with_city();
+        request["tools"].as_array_mut().unwrap().push(json!({"name": "g:1"}));
+        let call = |id: &str, arguments: &str| format!("<|call|>functions.{id}<|sep|>{arguments}<|end|>");
+        let calls = [call("f:0", r#"{"city": "Oslo"}"#), call("g:1", "{}"), call("g:1:12", "{}")];
+        assert_eq!(
+            kimi.read(&request, &format!("Hm.</think>Wait.<|calls|>{}", calls.concat())),
+            called("Hm.", "Wait.", &[oslo(), ("g", json!({})), ("g:1", json!({}))])
+        );
+        assert_eq!(kimi.read(&request, &format!("</think><|calls|>{}", call("h:0", "{}"))), None);
+
+        let asked =
+            |id, name, arguments| json!({"id": id, "function": {"name": name, "arguments": arguments}});
+        request["messages"] = json!([
+            {"role": "user", "content": "Rain?"},
+            {"role": "assistant", "tool_calls": [asked("x", "f", r#"{"city":"Oslo"}"#), asked("y", "g", "{}")]},
+            {"role": "tool", "tool_call_id": "x", "content": "Yes."},
+            {"role": "tool", "tool_call_id": "y", "content": "No."},
+        ]);
+        let history = format!(
+            "[assistant]<|calls|>{}<|eos|>[tool]Return of functions.f:0:Yes.<|eos|>[tool]Return of functions.g:1:No.",
+            calls[..2].concat()
+        );
+        let prompt = kimi.prompt(&request);
+        assert!(prompt.contains(&history), "{prompt}");
+    }
+}

@@ -1,5 +1,7 @@
 //! Each setting that changes the arithmetic is obeyed, or refused by its name.
 
+mod published;
+
 use super::{Dialect, Family, Reader, Settings};
 use crate::decoder::{Config, FeedForwardConfig, RouterConfig, Scoring};
 use serde_json::{Value, json};
@@ -12,7 +14,7 @@ fn config(dialect: Dialect, architecture: &str, json: &Value) -> Result<Config, 
         vocabulary: if json["deepseek2.expert_count"] == 384 { 163_840 } else { 129_280 },
         tied_head: false,
         rope_divisors: None,
-        tensor_exists: &|_, name| name != "attn_kv_b.weight",
+        tensor_exists: &|_, name| !["attn_kv_b.weight", "ffn_gate_up_exps.weight"].contains(&name),
     };
     Family::named(dialect, architecture)?.config(&settings)
 }
@@ -125,6 +127,13 @@ fn a_field_that_is_not_obeyed_is_refused_and_a_note_is_not() {
         ("llama-3", "rope_theta", json!(77)),
         ("qwen3", "layer_types", json!(["full_attention", "chunked_attention"])),
         ("qwen3-moe", "layer_types", json!(["full_attention", "sliding_attention"])),
+        ("qwen3-moe", "qkv_bias", json!(true)),
+        ("qwen3-moe", "use_qk_norm", json!(false)),
+        ("minimax-m2", "qk_norm_type", json!("per_head")),
+        ("minimax-m2", "attn_type_list", json!([1, 0])),
+        ("minimax-m2", "use_routing_bias", json!(false)),
+        ("minimax-m2", "shared_intermediate_size", json!(32)),
+        ("minimax-m2", "rotary_dim", json!(16)),
         ("deepseek-v3", "scoring_func", json!("softmax")),
         ("deepseek-v3", "topk_method", json!("greedy")),
     ] {
