@@ -8,7 +8,7 @@ use crate::linear::{Inputs, Linear};
 use crate::pass::{Pass, Scratch, Sizes};
 use crate::tiling::Tiling;
 use relay_model::PAGE_POSITIONS;
-use relay_model::device::{AttentionConfig, Config, Pairing, Projection, Rope, Source};
+use relay_model::device::{AttentionConfig, Config, HeadNorms, Pairing, Projection, Rope, Source};
 use std::ops::Range;
 
 /// As in cuda/attention.cu.
@@ -185,7 +185,8 @@ pub struct Attention {
 
 impl Attention {
     pub fn load(gpu: &Gpu, config: &AttentionConfig, source: &dyn Source) -> Result<Attention> {
-        let is_normed = matches!(config.projection, Projection::Grouped(grouped) if grouped.normed);
+        let is_normed =
+            matches!(config.projection, Projection::Grouped(grouped) if grouped.norms == HeadNorms::Each);
         let vector = |is_there: bool, stem| is_there.then(|| gpu.upload(&source.vector(stem))).transpose();
         Ok(Attention {
             query_key_value: Linear::load(gpu, source, &["attn_q", "attn_k", "attn_v"])?,

@@ -6,7 +6,7 @@ use crate::driver::{Buffer, Gpu};
 use crate::kernels::Module;
 use crate::linear::{Inputs, Linear};
 use crate::pass::{Pass, Selection, Sizes};
-use relay_model::device::{Activation, ExpertsConfig, FeedForwardConfig, RouterConfig, Source};
+use relay_model::device::{Activation, ExpertsConfig, FeedForwardConfig, GateUp, RouterConfig, Source};
 
 /// `sizeof(Choice)` in cuda/experts.cu.
 const CHOICE_BYTES: usize = 12;
@@ -35,7 +35,7 @@ impl Network {
         Ok(Network {
             norm,
             router: Some((Linear::load(gpu, source, &["ffn_gate_inp"])?, config)),
-            gate_up: stack(if config.interleaved {
+            gate_up: stack(if config.gate_up != GateUp::Apart {
                 &["ffn_gate_up_exps"]
             } else {
                 &["ffn_gate_exps", "ffn_up_exps"]
@@ -100,7 +100,12 @@ impl Network {
         launch("assign", 1, 1)?;
         pass.normalise(&self.norm, selection)?;
         self.gate_up.apply(pass, inputs, product, Finish::Store)?;
-        pass.activate(config.activation, config.inner_width, config.interleaved, selection)?;
+        pass.activate(
+            config.activation,
+            config.inner_width,
+            config.gate_up == GateUp::Interleaved,
+            selection,
+        )?;
         self.down.apply(pass, inputs, product, Finish::Store)?;
         launch("combine", pass.rows, pass.width.div_ceil(256))
     }

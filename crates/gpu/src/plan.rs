@@ -7,7 +7,7 @@ use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
     LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape, Style, Tensor,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -146,10 +146,10 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
     require(*unturned == 0 && window_rope.is_none(), "RoPE that is partial or differs by block")?;
     let LayerConfig { attention, feed_forward } = layer;
     let AttentionConfig { heads, projection, scale: _, window: _, sinks: _, output_biased: _ } = *attention;
-    let Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, normed: _ }) = projection
-    else {
+    let Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, norms }) = projection else {
         return Err("latent attention".into());
     };
+    require(norms != HeadNorms::Joint, "one norm over all heads")?;
     require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
     let are_heads_usual =
         head_width.is_multiple_of(16) && head_width <= MOST_HEAD_WIDTH && heads <= MOST_HEADS;
@@ -167,7 +167,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
 }
 
 fn check_experts(config: ExpertsConfig) -> Result<(), String> {
-    let ExpertsConfig { router, inner_width, shared_width, activation, biased: _, interleaved: _ } = config;
+    let ExpertsConfig { router, inner_width, shared_width, activation, biased: _, gate_up: _ } = config;
     let RouterConfig {
         experts,
         scoring,

@@ -2,8 +2,8 @@
 //! bits as before.
 
 pub use crate::decoder::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GroupedConfig, LayerConfig,
-    Pairing, Projection, Rope, RouterConfig, Scoring, Source, Style, Table, Tensor,
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
+    LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Source, Style, Table, Tensor,
 };
 pub use crate::random::bits as random_bits;
 

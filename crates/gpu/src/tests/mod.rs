@@ -25,7 +25,7 @@ fn gpu() -> Gpu {
 fn attention(heads: usize, kv_heads: usize, head_width: usize) -> AttentionConfig {
     AttentionConfig::new(
         heads,
-        Projection::Grouped(GroupedConfig { kv_heads, head_width, biased: false, normed: false }),
+        Projection::Grouped(GroupedConfig { kv_heads, head_width, biased: false, norms: HeadNorms::None }),
     )
 }
 
@@ -43,10 +43,12 @@ fn shape(
     feed_forward: FeedForwardConfig,
     formats: &[Format],
 ) -> Shape {
-    let Projection::Grouped(GroupedConfig { head_width, normed, .. }) = attention.projection else {
-        panic!()
-    };
-    let rope = Rope::plain(1e4, head_width, if normed { Pairing::Halves } else { Pairing::Neighbours });
+    let Projection::Grouped(GroupedConfig { head_width, norms, .. }) = attention.projection else { panic!() };
+    let rope = Rope::plain(
+        1e4,
+        head_width,
+        if norms == HeadNorms::Each { Pairing::Halves } else { Pairing::Neighbours },
+    );
     let layers = vec![LayerConfig { attention, feed_forward }];
     let config = Config {
         width,
@@ -190,7 +192,7 @@ fn a_head_is_exact_where_its_warps_share_the_inputs_unevenly() {
 fn dense_families_are_exact() {
     let mistral = AttentionConfig { window: Some(5), ..attention(8, 2, 32) };
     let qwen2 = with(attention(14, 2, 16), |it| it.biased = true);
-    let qwen3 = with(attention(1, 1, 256), |it| it.normed = true);
+    let qwen3 = with(attention(1, 1, 256), |it| it.norms = HeadNorms::Each);
     let dense = FeedForwardConfig::Dense;
     Pair::new(&shape(256, mistral, dense(512), &[Format::Q4_K, Format::Q4_K, Format::Q6_K])).converse();
     Pair::new(&shape(224, qwen2, dense(288), &[Format::Q5_0, Format::Q8_0])).converse();
@@ -204,7 +206,7 @@ fn gpt_oss() -> Shape {
     let experts = ExpertsConfig {
         activation,
         biased: true,
-        interleaved: true,
+        gate_up: GateUp::Interleaved,
         ..ExpertsConfig::plain(RouterConfig::top(6, 4), 96)
     };
     use Format::*;
@@ -216,8 +218,12 @@ fn mixtures_of_experts_are_exact() {
     Pair::new(&gpt_oss()).converse();
     let router = RouterConfig { normalised: false, scale: 1.5, ..RouterConfig::top(131, 2) };
     let experts = FeedForwardConfig::Experts(ExpertsConfig::plain(router, 32));
-    let qwen =
-        shape(32, with(attention(2, 1, 16), |it| it.normed = true), experts, &[Format::F16, Format::Q4_0]);
+    let qwen = shape(
+        32,
+        with(attention(2, 1, 16), |it| it.norms = HeadNorms::Each),
+        experts,
+        &[Format::F16, Format::Q4_0],
+    );
     Pair::new(&qwen).converse();
 }
 
@@ -352,7 +358,7 @@ fn no_sink_router_cap_or_norm_hides_what_is_not_finite() {
     };
     let dense = shape(32, attention(2, 1, 16), FeedForwardConfig::Dense(32), &[Format::MXFP4]);
     assert!(is_spoilt(Pair::of(&dense, &Changed(weights(&dense), "ffn_up", no_number))));
-    let normed = with(attention(2, 1, 16), |it| it.normed = true);
+    let normed = with(attention(2, 1, 16), |it| it.norms = HeadNorms::Each);
     let qwen = shape(32, normed, FeedForwardConfig::Dense(32), &[Format::F32]);
     assert!(is_spoilt(Pair::of(&qwen, &Changed(weights(&qwen), "attn_q", times(1e30)))));
 }
