@@ -3,14 +3,19 @@
 //! A log is a pure function of the session's tokens, so any node may supply any part of it, any number of times.
 //! The running hash is how a log knows that the rows it is given continue the rows it has. The hash is
 //! BLAKE3 cut to 64 bits, so a peer cannot find other rows that end in a given hash. SECURITY.md says what it can do.
+//!
+//! The rows up to a log's [end](ActivationLog::end) are *committed*: they come of the session's tokens, and stay. After them may come a
+//! tail of *drafts*, which come of guesses. A draft is committed when its guess proves right. If it proves wrong, the committed row of the true
+//! token replaces it and all after it. Nothing else replaces a draft, so a row that has been replaced was never a true one.
 
 use std::ops::Range;
 
-use relay_model::{ModelInfo, PAGE_POSITIONS};
+use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Floats, Footprint};
+use crate::step::Step;
+use crate::{Floats, Footprint, MOST_DRAFTS};
 
 /// The rows of a boundary so far. A row is one position's activation, or its token id at boundary 0.
 #[derive(Clone, Debug)]
@@ -27,6 +32,9 @@ pub(crate) struct ActivationLog {
     values: Vec<f32>,
     /// The running hash after each row before `first`.
     forgotten: Vec<u64>,
+    /// How many of the last rows are drafts.
+    drafts: u32,
+    step: Step,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +57,9 @@ pub struct Rows {
     pub values: Floats,
     /// The log's running hash, up to and including the last row.
     pub hash: u64,
+    /// How many of the log's rows up to and including the last are drafts.
+    #[serde(skip)]
+    pub drafts: u8,
 }
 
 /// Why a log did not take some rows.
@@ -58,6 +69,8 @@ pub(crate) enum Rejected {
     Gap,
     /// The rows are malformed, or belong to another history.
     Mismatch,
+    /// The rows are drafts that do not continue the log. They have probably proved wrong, and nothing is missing.
+    Stale,
 }
 
 fn chain(before: u64, prefix: u64, row: &[f32]) -> u64 {
@@ -71,12 +84,12 @@ impl Rows {
     pub(crate) fn token(position: u32, prefix: u64, token: u32) -> Rows {
         let values = Floats::from_slice(&[token as f32]);
         let hash = chain(prefix, 0, &values);
-        Rows { start: position, prefixes: SmallVec::from_buf([hash]), values, hash }
+        Rows { start: position, prefixes: SmallVec::from_buf([hash]), values, hash, drafts: 0 }
     }
 
     /// No rows. It tells a receiver how far a stream has come, so that the receiver can notice a loss.
     pub(crate) fn marker(position: u32) -> Rows {
-        Rows { start: position, prefixes: SmallVec::new(), values: Floats::new(), hash: 0 }
+        Rows { start: position, prefixes: SmallVec::new(), values: Floats::new(), hash: 0, drafts: 0 }
     }
 
     /// How many rows there are.
@@ -87,6 +100,11 @@ impl Rows {
     /// The position after the last row.
     pub fn end(&self) -> u32 {
         self.start.saturating_add(self.count())
+    }
+
+    /// The position after the last committed row that the sender has, as far as these rows go.
+    pub fn committed_end(&self) -> u32 {
+        self.end().saturating_sub(self.drafts.into())
     }
 
     /// The running hash that these rows come to at `boundary`, after the hash `before` or at the log's start.
@@ -113,6 +131,8 @@ impl ActivationLog {
             marks: Vec::new(),
             values: Vec::new(),
             forgotten: Vec::new(),
+            drafts: 0,
+            step: Step::Single,
         }
     }
 
@@ -126,9 +146,19 @@ impl ActivationLog {
         self.first
     }
 
-    /// The position of the next row.
+    /// The position after the last committed row.
     pub fn end(&self) -> u32 {
+        self.tip() - self.drafts
+    }
+
+    /// The position after the last row, drafts included.
+    pub fn tip(&self) -> u32 {
         self.first + self.marks.len() as u32
+    }
+
+    /// What a step of its session may come to, going by whether it has ever held a draft.
+    pub fn step(&self) -> Step {
+        self.step
     }
 
     /// The position before which the log must end.
@@ -154,23 +184,21 @@ impl ActivationLog {
             prefixes: marks.iter().map(|mark| mark.prefix).collect(),
             values: Floats::from_slice(self.values(start, count)),
             hash: marks[marks.len() - 1].hash,
+            drafts: (start + count).saturating_sub(self.end()) as u8,
         }
     }
 
-    /// Adds a row that this node computed from the tokens whose running hash is `prefix`.
+    /// Adds a committed row that this node computed from the tokens whose running hash is `prefix`.
     pub fn push(&mut self, prefix: u64, row: &[f32]) {
-        let before = self.marks.last().map_or(self.hash_before_first, |mark| mark.hash);
-        // The running hash of the tokens is what the rows of all other boundaries name as their prefix.
-        let hash = chain(before, if self.holds_tokens { 0 } else { prefix }, row);
-        if self.marks.len() == self.marks.capacity() {
-            // Logs are most of a client's memory, so they grow by a quarter where a `Vec` would double. A peer
-            // counts only their rows, so a short one has little room to spare too.
-            let rows = self.marks.len() / 4 + (self.marks.len() + 1).min(8);
-            self.marks.reserve_exact(rows);
-            self.values.reserve_exact(rows * self.width);
-        }
-        self.marks.push(Mark { prefix: if self.holds_tokens { hash } else { prefix }, hash });
-        self.values.extend_from_slice(row);
+        assert_eq!(self.drafts, 0, "no committed row follows a draft");
+        self.append(self.mark(self.hash_before(self.tip()), prefix, row), row);
+    }
+
+    /// Adds a draft likewise.
+    pub fn push_draft(&mut self, prefix: u64, row: &[f32]) {
+        assert!(self.drafts < MOST_DRAFTS, "the tail is bounded");
+        self.append(self.mark(self.hash_before(self.tip()), prefix, row), row);
+        (self.drafts, self.step) = (self.drafts + 1, Step::Drafted);
     }
 
     /// Adds a token to the log of boundary 0.
@@ -178,49 +206,105 @@ impl ActivationLog {
         self.push(0, &[token as f32]);
     }
 
-    /// Takes rows from another node. Rows that it has already are checked against the running hash.
-    pub fn accept(&mut self, rows: &Rows) -> Result<(), Rejected> {
+    /// Commits whatever drafts it has before `end`.
+    pub fn commit_to(&mut self, end: u32) {
+        self.drafts = self.drafts.min(self.tip().saturating_sub(end));
+    }
+
+    /// Commits the drafts up to and including `position`, if that one comes of the tokens whose running hash is `prefix`. True if so.
+    pub fn commit(&mut self, position: u32, prefix: u64) -> bool {
+        let is_right = (self.end()..self.tip()).contains(&position) && self.prefix_at(position) == prefix;
+        if is_right {
+            self.commit_to(position + 1);
+        }
+        is_right
+    }
+
+    /// Takes rows from another node. Rows that it has already are checked against the running hash. If they replace drafts, it
+    /// returns the position of the first.
+    pub fn accept(&mut self, rows: &Rows) -> Result<Option<u32>, Rejected> {
         let is_shaped = rows.values.len() == rows.prefixes.len() * self.width;
         let is_within = self.bounds.start <= rows.start && rows.end() <= self.bounds.end;
         // An honest block may give a NaN. It is passed on like any row, and the client judges it at the chain's end.
         let is_valid = !self.holds_tokens || rows.values.iter().all(|token| token.is_finite());
-        if !(is_shaped && is_within && is_valid) {
+        if !(is_shaped && is_within && is_valid && u32::from(rows.drafts) <= MOST_DRAFTS) {
             return Err(Rejected::Mismatch);
         }
-        let end = self.end();
-        if rows.start > end {
-            return Err(Rejected::Gap);
-        }
+        let (end, tip, committed) = (self.end(), self.tip(), rows.committed_end());
+        let detached = if committed > end { Rejected::Gap } else { Rejected::Stale };
         if rows.count() == 0 {
-            return Ok(());
+            return if rows.start > end { Err(detached) } else { Ok(None) };
+        } else if rows.start > tip {
+            return Err(detached);
         }
-        let known = (end - rows.start) as usize;
-        for (&prefix, row) in rows.prefixes.iter().zip(rows.values.chunks(self.width)).skip(known) {
-            self.push(prefix, row);
+        let differs = |&at: &u32| self.prefix_at(at) != rows.prefixes[(at - rows.start) as usize];
+        let replaced = (rows.start.max(end)..rows.end().min(tip)).find(differs);
+        if replaced.is_some_and(|at| at >= committed) {
+            return Err(Rejected::Stale);
         }
-        if self.hash_after(rows.end() - 1) != rows.hash {
-            self.truncate(end);
-            self.shrink();
-            return Err(Rejected::Mismatch);
+        let from = replaced.unwrap_or(tip).min(rows.end());
+        let new =
+            || rows.prefixes.iter().zip(rows.values.chunks(self.width)).skip((from - rows.start) as usize);
+        let (mut hash, mut marks) = (self.hash_before(from), SmallVec::<[Mark; 4]>::new());
+        for (&prefix, row) in new() {
+            marks.push(self.mark(hash, prefix, row));
+            hash = marks[marks.len() - 1].hash;
         }
-        Ok(())
+        match () {
+            () if hash == rows.hash => {}
+            // One of its own drafts before them may be wrong.
+            () if rows.start > end => return Err(detached),
+            // Or one of theirs, which it has seen replaced.
+            () if rows.drafts > 0 && committed < end => return Err(Rejected::Stale),
+            () => return Err(Rejected::Mismatch),
+        }
+        if let Some(position) = replaced {
+            self.truncate(position);
+        }
+        let values = rows.values[(from - rows.start) as usize * self.width..].chunks(self.width);
+        marks.into_iter().zip(values).for_each(|(mark, row)| self.append(mark, row));
+        self.drafts = self.tip() - end.max(committed);
+        if rows.drafts > 0 {
+            self.step = Step::Drafted;
+        }
+        Ok(replaced)
     }
 
-    /// The running hash up to and including the row at `position`.
-    fn hash_after(&self, position: u32) -> u64 {
+    fn mark(&self, before: u64, prefix: u64, row: &[f32]) -> Mark {
+        // The running hash of the tokens is what the rows of all other boundaries name as their prefix.
+        let hash = chain(before, if self.holds_tokens { 0 } else { prefix }, row);
+        Mark { prefix: if self.holds_tokens { hash } else { prefix }, hash }
+    }
+
+    fn append(&mut self, mark: Mark, row: &[f32]) {
+        if self.marks.len() == self.marks.capacity() {
+            // Logs are most of a client's memory, so they grow by a quarter where a `Vec` would double. A peer
+            // counts only their rows, so a short one has little room to spare too.
+            let rows = self.marks.len() / 4 + (self.marks.len() + 1).min(8);
+            self.marks.reserve_exact(rows);
+            self.values.reserve_exact(rows * self.width);
+        }
+        self.marks.push(mark);
+        self.values.extend_from_slice(row);
+    }
+
+    /// The running hash of all rows before `position`.
+    fn hash_before(&self, position: u32) -> u64 {
         match position.checked_sub(self.first) {
-            Some(index) => self.marks[index as usize].hash,
-            None => self.forgotten[(position - self.base()) as usize],
+            Some(0) => self.hash_before_first,
+            Some(count) => self.marks[count as usize - 1].hash,
+            None => self.forgotten[(position - 1 - self.base()) as usize],
         }
     }
 
-    /// Drops the rows from `position` on. If that row was forgotten, `position` must start a page.
+    /// Drops the rows from `position` on. The first row of all must stay if it was forgotten.
     pub fn truncate(&mut self, position: u32) {
         let position = position.max(self.base());
+        self.drafts = self.drafts.min(position.saturating_sub(self.end()));
         if position < self.first {
-            assert!(self.base() == 0 && position > 0 && position.is_multiple_of(PAGE_POSITIONS));
-            self.hash_before_first = self.hash_after(position - 1);
-            self.forgotten.truncate(position as usize);
+            assert!(position > self.base(), "the hash before a forgotten first row is gone");
+            self.hash_before_first = self.hash_before(position);
+            self.forgotten.truncate((position - self.base()) as usize);
             self.first = position;
         }
         let kept = (position - self.first) as usize;
@@ -234,9 +318,10 @@ impl ActivationLog {
         self.bounds.end = limit;
     }
 
-    /// Frees the rows before `position`, or puts that off until half of all rows can go, which keeps a long replay
+    /// Frees the committed rows before `position`, or puts that off until half of all rows can go, which keeps a long replay
     /// from being shifted over and over.
     pub fn forget_before(&mut self, position: u32) {
+        let position = position.min(self.end());
         let count = position.saturating_sub(self.first) as usize;
         if count == 0 || 2 * count < self.marks.len() {
             return;
@@ -332,13 +417,61 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_log_that_forgot_its_rows_can_be_cut_back_to_a_page_and_then_takes_only_that_prefix() {
+    fn a_log_that_forgot_its_rows_can_be_cut_back_to_any_position_and_then_takes_only_that_prefix() {
         let mut log = tokens(0..200);
         log.forget_before(200);
-        log.truncate(128);
-        assert_eq!((log.end(), log.saved()), (128, 0));
-        let (edited, unrelated) = (tokens((0..128).chain([7])), tokens(1..130));
-        assert_eq!(log.accept(&unrelated.rows(128, 1)), Err(Rejected::Mismatch));
-        assert_eq!(log.accept(&edited.rows(128, 1)), Ok(()));
+        log.truncate(131);
+        assert_eq!((log.end(), log.saved()), (131, 0));
+        let (edited, unrelated) = (tokens((0..131).chain([7])), tokens(1..140));
+        assert_eq!(log.accept(&unrelated.rows(131, 1)), Err(Rejected::Mismatch));
+        assert_eq!(log.accept(&edited.rows(131, 1)), Ok(None));
+    }
+
+    pub fn drafted(sure: &[u32], drafts: &[u32]) -> ActivationLog {
+        let mut log = tokens(sure.iter().copied());
+        drafts.iter().for_each(|&id| log.push_draft(0, &[id as f32]));
+        log
+    }
+
+    #[test]
+    fn a_later_row_commits_the_drafts_that_it_continues() {
+        let mut log = drafted(&[1], &[2, 3, 4]);
+        assert_eq!(log.accept(&drafted(&[1, 2, 3], &[4, 5]).rows(4, 1)), Ok(None));
+        assert_eq!((log.end(), log.tip()), (3, 5));
+    }
+
+    #[test]
+    fn a_correction_replaces_a_draft_and_all_after_it_and_commits_all_before() {
+        let (mut log, truth) = (drafted(&[1], &[2, 3, 4]), drafted(&[1, 2, 9], &[8]));
+        assert_eq!(log.accept(&truth.rows(2, 1)), Ok(Some(2)));
+        assert_eq!(log.accept(&truth.rows(3, 1)), Ok(None));
+        assert_eq!(log.rows(0, log.tip()), truth.rows(0, 4));
+    }
+
+    #[test]
+    fn no_draft_replaces_a_row_and_those_that_were_wrong_are_no_mismatch() {
+        let (mut log, late) = (drafted(&[1, 9], &[8]), drafted(&[1], &[2, 3, 4, 5]));
+        for (start, count) in [(1, 1), (1, 3), (2, 1), (3, 1), (4, 1)] {
+            assert_eq!(log.accept(&late.rows(start, count)), Err(Rejected::Stale));
+        }
+        assert_eq!(log.accept(&drafted(&[1, 9], &[7]).rows(2, 1)), Err(Rejected::Stale));
+        assert_eq!(log.rows(0, log.tip()), drafted(&[1, 9], &[8]).rows(0, 3));
+    }
+
+    #[test]
+    fn a_correction_that_was_lost_is_a_gap_and_a_false_one_replaces_nothing() {
+        let mut log = drafted(&[1], &[2, 3]);
+        assert_eq!(log.accept(&drafted(&[1, 9], &[3, 4]).rows(3, 1)), Err(Rejected::Gap));
+        assert_eq!(log.accept(&tokens([7, 9]).rows(1, 1)), Err(Rejected::Mismatch));
+        assert_eq!((log.end(), log.tip()), (1, 3));
+    }
+
+    #[test]
+    fn only_the_true_prefix_commits_and_no_tail_is_longer_than_the_bound() {
+        let (mut log, truth) = (drafted(&[1], &[2, 3]), tokens([1, 2, 9]));
+        assert_eq!([2, 1].map(|at| log.commit(at, truth.prefix_at(at))), [false, true]);
+        assert_eq!((log.end(), log.tip()), (2, 3));
+        let long = Rows { drafts: MOST_DRAFTS as u8 + 1, ..tokens(0..40).rows(0, 40) };
+        assert_eq!(tokens([]).accept(&long), Err(Rejected::Mismatch));
     }
 }

@@ -10,8 +10,6 @@ use crate::{Class, Rows, Subscription, Time};
 
 /// Background rows wait until there are this many: fewer messages, against more to catch up on in a failover.
 pub(crate) const BACKGROUND_ROWS: u32 = 8;
-/// A reader that lacks no more rows than this is still just decoding.
-pub(crate) const DECODE_ROWS: u32 = 2;
 /// A reader that has had no rows for this many tokens' time may ask its source what has become of them.
 pub(crate) const OVERDUE_STEPS: f32 = 2.0;
 
@@ -61,7 +59,7 @@ impl Feed {
     pub fn take_step_before(&mut self, log: &ActivationLog, end: u32) -> Option<Rows> {
         let backlog = self.backlog(log);
         let count = backlog.saturating_sub(log.end().saturating_sub(end));
-        (self.class != Class::Background && backlog <= DECODE_ROWS && count > 0)
+        (self.class != Class::Background && log.step().covers(backlog) && count > 0)
             .then(|| self.take(log, count))
     }
 

@@ -71,6 +71,11 @@ impl Progress<'_> {
         self.tokens.end()
     }
 
+    /// The position whose output the next token is picked from.
+    pub fn awaited(&self) -> u32 {
+        self.length() - 1
+    }
+
     /// The first position whose output the user has had nothing of.
     pub fn first_undelivered(&self) -> u32 {
         if self.request.tap.is_some() { 0 } else { self.length() - u32::from(!self.is_sampling) }

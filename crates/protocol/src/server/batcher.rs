@@ -11,7 +11,6 @@ use super::catch_up::Leaders;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
 use super::step_shares::StepShares;
-use crate::feed::DECODE_ROWS;
 use crate::health::{EventLoopLag, Speed};
 use crate::limits::LONGEST_TOKEN;
 use crate::scheduler::{Scheduler, Turn};
@@ -81,7 +80,9 @@ impl Batcher {
         let backlog = replica.backlog();
         let owed = backlog.max(replica.promised().saturating_sub(replica.begun));
         let class = match replica.class() {
-            class if owed > DECODE_ROWS || class == Class::Background && backlog > 0 => Some(class),
+            class if !replica.inputs.step().covers(owed) || class == Class::Background && backlog > 0 => {
+                Some(class)
+            }
             _ => (backlog > 0).then_some(Class::Decode),
         };
         self.has_news |= backlog > 0;

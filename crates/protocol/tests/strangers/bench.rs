@@ -299,6 +299,7 @@ pub fn tokens(token: u32, positions: Range<u32>) -> Rows {
         prefixes: prefixes[positions.start as usize..].into(),
         values: positions.map(|_| value).collect(),
         hash,
+        drafts: 0,
     }
 }
 

@@ -454,7 +454,10 @@ fn rows_that_were_refused_leave_no_memory_behind() {
     bench.give(STRANGER, &spec).unwrap();
     let before = bench.peer.footprint();
     let values = vec![0.0; 8 * MODEL.info().width].into();
-    bench.say(STRANGER, inputs(spec.id, Rows { start: 0, prefixes: vec![0; 8].into(), values, hash: 0 }));
+    bench.say(
+        STRANGER,
+        inputs(spec.id, Rows { start: 0, prefixes: vec![0; 8].into(), values, hash: 0, drafts: 0 }),
+    );
     // The footprint shows only the marks. Room for the eight rows is kept in the same way, and charged to nobody.
     assert_eq!(bench.peer.footprint(), before, "refused rows have left memory behind");
 }
@@ -651,7 +654,8 @@ fn newcomers_beside_a_replay(due: impl Fn(u32) -> u32, end: u32, pace_ms: u32) -
         let start = bench.give(client, spec)?.received;
         let prefixes = &all[start as usize..until.max(start) as usize];
         let (values, hash) = (vec![1.0; prefixes.len()].into(), *prefixes.last().unwrap_or(&0));
-        bench.say(client, inputs(spec.id, Rows { start, prefixes: prefixes.into(), values, hash }));
+        bench
+            .say(client, inputs(spec.id, Rows { start, prefixes: prefixes.into(), values, hash, drafts: 0 }));
         Some(())
     };
     let mut admitted = 0;

@@ -70,8 +70,13 @@ impl Ledger {
 
     /// For each reader, all rows up to and including [`LAST`], which is off by `error`.
     fn last_words(&self, boundary: u16, error: f32) -> Vec<Envelope> {
-        let mut all =
-            Rows { start: self.rows[0].0, prefixes: Default::default(), values: Floats::new(), hash: 0 };
+        let mut all = Rows {
+            start: self.rows[0].0,
+            prefixes: Default::default(),
+            values: Floats::new(),
+            hash: 0,
+            drafts: 0,
+        };
         all.hash = chain(MODEL.info().id, boundary.into(), &[]);
         for (position, prefix, mut row) in self.rows.iter().filter(|it| it.0 <= LAST).cloned() {
             row[0] += if position == LAST { error } else { 0.0 };
@@ -208,7 +213,7 @@ fn rows_of_an_earlier_source_on_the_same_peer_are_not_taken_for_the_present_one_
     }
     let row = vec![0.5; MODEL.info().width];
     let hash = chain(chain(MODEL.info().id, BACK.start.into(), &[]), 0, &row);
-    let rows = Rows { start: 0, prefixes: vec![0].into(), values: row.into(), hash };
+    let rows = Rows { start: 0, prefixes: vec![0].into(), values: row.into(), hash, drafts: 0 };
     let received = [1, 2].map(|serial| {
         bench.say(
             upstream,

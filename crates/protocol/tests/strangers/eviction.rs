@@ -30,6 +30,7 @@ fn zeros(boundary: u16, count: u32) -> Rows {
         prefixes: vec![0; count as usize].into(),
         values: row.repeat(count as usize).into(),
         hash,
+        drafts: 0,
     }
 }
 

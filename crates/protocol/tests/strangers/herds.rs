@@ -93,7 +93,7 @@ fn a_replay_that_is_still_arriving_counts_in_the_quote_for_the_next() {
     let hash = chain(chain(MODEL.info().id, back.start.into(), &[]), 1, &values);
     bench.say(
         node(1),
-        inputs(first.id, Rows { start: 0, prefixes: vec![1].into(), values: values.into(), hash }),
+        inputs(first.id, Rows { start: 0, prefixes: vec![1].into(), values: values.into(), hash, drafts: 0 }),
     );
     let queue_ms = bench.give(node(2), &second).unwrap().queue_ms;
     assert!(queue_ms > 800, "{queue_ms}");

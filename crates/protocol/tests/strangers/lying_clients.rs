@@ -216,7 +216,7 @@ impl LyingClient<'_> {
             if is_first { *hash } else { 0 }
         });
         let (prefixes, values) = (prefixes.collect(), row.repeat((*end - start) as usize).into());
-        let message = inputs(spec.id, Rows { start, prefixes, values, hash: *hash });
+        let message = inputs(spec.id, Rows { start, prefixes, values, hash: *hash, drafts: 0 });
         Some(Envelope { from: *client, to: *peer, message })
     }
 

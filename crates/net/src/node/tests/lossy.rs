@@ -34,7 +34,8 @@ impl Stream {
 
     fn send(&mut self, count: usize) {
         let (prefixes, values) = (vec![0; count].into(), vec![0.1; count * ROW_BYTES / 4].into());
-        let rows = Rows { start: 0, prefixes, values, hash: self.began.elapsed().as_micros() as u64 };
+        let rows =
+            Rows { start: 0, prefixes, values, hash: self.began.elapsed().as_micros() as u64, drafts: 0 };
         let from = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
         let message =
             Message::Outputs { from, serial: 0, rows, is_forwarded: false, spent: Default::default() };

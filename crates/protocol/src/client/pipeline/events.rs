@@ -135,7 +135,7 @@ impl Pipeline {
         self.hop_silence = Default::default();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
-            let has_served = replica.provenance.has_served_before(length - 1);
+            let has_served = replica.provenance.has_served_before(progress.awaited());
             is_proven &= has_served;
             self.holdups.forgive(replica.peer());
             self.tries.forgive(replica.peer());

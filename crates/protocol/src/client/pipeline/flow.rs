@@ -81,7 +81,7 @@ impl Flow {
             return Arrival::Other;
         };
         match log.accept(rows) {
-            Ok(()) => {
+            Ok(_) => {
                 let most = progress.length() + progress.window;
                 if log.end() > most {
                     log.truncate(most);
@@ -96,7 +96,7 @@ impl Flow {
                 from.copy_serial += 1;
                 Arrival::Gap
             }
-            Err(Rejected::Gap) => Arrival::Other,
+            Err(Rejected::Gap | Rejected::Stale) => Arrival::Other,
             Err(Rejected::Mismatch) if is_last && NotFinite::check(&rows.values).is_err() => {
                 Arrival::Disputed(Dispute::ReplayedNan(from.span.end))
             }
@@ -111,7 +111,7 @@ impl Flow {
 
     /// Whether the output which the next token will be picked from follows from other tokens than the session's.
     pub fn has_strayed(&self, progress: &Progress<'_>) -> bool {
-        let awaited = progress.length() - 1;
+        let awaited = progress.awaited();
         self.outputs.end() > awaited && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
     }
 
@@ -293,7 +293,7 @@ fn allowed_end(progress: &Progress<'_>, replicas: &Replicas, replica: &Replica) 
 fn saved_end_behind(source: Option<&Replica>, progress: &Progress<'_>) -> u32 {
     match source.map(|it| it.purpose) {
         Some(Purpose::Route) => u32::MAX,
-        _ => progress.first_undelivered().min(progress.length() - 1),
+        _ => progress.first_undelivered().min(progress.awaited()),
     }
 }
 

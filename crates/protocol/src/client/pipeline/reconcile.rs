@@ -147,7 +147,7 @@ impl Pipeline {
             queue_ms: it.delays.queue_ms(),
         };
         let waits_in_vain = |it: &Replica| {
-            it.vouching.awaits_confirmation(length - 1)
+            it.vouching.awaits_confirmation(progress.awaited())
                 && (it.feeder.is_bridged() || report(it).overruns_ms.1 > 0.0)
         };
         if self.flow.may_hold_old_rows() && self.replicas.hops().flatten().any(waits_in_vain) {
@@ -394,7 +394,7 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
         self.flow.drop_rows_of_leavers(progress, &self.replicas);
-        self.replicas.switch(length, self.outputs().end().max(length - 1), is_repair);
+        self.replicas.switch(length, self.outputs().end().max(progress.awaited()), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();

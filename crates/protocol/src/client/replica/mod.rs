@@ -21,8 +21,9 @@ use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
-use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
+use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
     Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
@@ -219,7 +220,7 @@ impl Replica {
         self.exchange.obeyed().is_some_and(|sent| {
             sent.wiring.role == Role::Active
                 && sent.wiring.class != Class::Background
-                && self.computed + DECODE_ROWS >= sent.length
+                && Step::Single.covers(sent.length.saturating_sub(self.computed))
         })
     }
 
@@ -489,7 +490,7 @@ impl Replica {
     ) -> Option<Time> {
         let feed = self.feeder.open(until)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
-        if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
+        if self.span.start > 0 && !log.step().covers(feed.backlog(log)) {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;

@@ -104,7 +104,8 @@ impl Bench {
 
     fn rows_for(&self, to: NodeId) -> Output<()> {
         let from = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
-        let rows = Rows { start: 0, prefixes: vec![0; 64].into(), values: Floats::default(), hash: 0 };
+        let rows =
+            Rows { start: 0, prefixes: vec![0; 64].into(), values: Floats::default(), hash: 0, drafts: 0 };
         let message =
             Message::Outputs { from, serial: 0, rows, is_forwarded: false, spent: Spent::default() };
         Output::Send { to, address: None, message }

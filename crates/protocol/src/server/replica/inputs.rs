@@ -85,15 +85,15 @@ impl Replica {
         }
         let was_waiting = self.inputs.end() == self.begun;
         match self.inputs.accept(rows) {
-            Ok(()) if is_from_source => self.confirm(now, out, serial, rows),
-            Ok(()) => self.acknowledged = self.acknowledged.max(rows.end()),
+            Ok(_) if is_from_source => self.confirm(now, out, serial, rows),
+            Ok(_) => self.acknowledged = self.acknowledged.max(rows.end()),
             // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
             Err(Rejected::Gap)
                 if is_from_source && serial == self.inlet.serial && self.open.span.start > 0 =>
             {
                 self.inlet.is_subscribed = false;
             }
-            Err(Rejected::Gap) => {}
+            Err(Rejected::Gap | Rejected::Stale) => {}
             Err(Rejected::Mismatch) => self.report_mismatch(),
         }
         if was_waiting {

@@ -19,7 +19,7 @@ use super::promise::Promise;
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
-use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
+use crate::feed::BACKGROUND_ROWS;
 use crate::time::{from_ms, to_ms};
 use crate::{
     Class, Floats, Footprint, Job, Load, Message, NodeId, Open, ReplicaId, ReplicaSpec, Role, Sampler, Slot,
@@ -133,7 +133,7 @@ impl Replica {
         let length = self.spec.demand.length;
         self.acknowledged = self.acknowledged.max(length);
         self.is_cold &= self.spec.role == Role::Standby;
-        self.report_at = (self.caught_up() + DECODE_ROWS < length).then_some(length);
+        self.report_at = (!self.keeps_up(self.caught_up())).then_some(length);
         if self.spec.role == Role::Standby && !self.is_cold && self.computed == 0 && self.inputs.end() > 0 {
             self.warm();
         }
@@ -221,8 +221,7 @@ impl Replica {
     /// When its next decode step may come, at the earliest. One that is a whole token late has stalled.
     pub fn next_step(&self, now: Time) -> Option<Time> {
         let pace = from_ms(self.spec.demand.pace_ms);
-        let is_decoding =
-            self.class() != Class::Background && self.computed + DECODE_ROWS >= self.spec.demand.length;
+        let is_decoding = self.class() != Class::Background && self.keeps_up(self.computed);
         (is_decoding && now < self.lease.progressed() + 2 * pace)
             .then(|| self.lease.progressed() + pace.mul_f32(EARLIEST_STEP))
     }
@@ -274,6 +273,11 @@ impl Replica {
     pub fn take_report(&mut self, has_computed: bool) -> bool {
         let caught_up = self.caught_up();
         self.report_at.take_if(|at| caught_up >= *at).is_some() || has_computed && self.spec.is_traced
+    }
+
+    /// Whether it lacks only a step of its session if it has come to `position`.
+    fn keeps_up(&self, position: u32) -> bool {
+        self.inputs.step().covers(self.spec.demand.length.saturating_sub(position))
     }
 
     /// The length of a session that it would be keeping up with.

@@ -7,7 +7,7 @@ use relay_model::PAGE_POSITIONS;
 use super::Replica;
 use super::streams::{Reader, ReaderKey, Ring};
 use crate::activation_log::ActivationLog;
-use crate::feed::{DECODE_ROWS, Feed};
+use crate::feed::Feed;
 use crate::keys::MOST_REVOKED;
 use crate::limits::LEASE;
 use crate::server::out::Out;
@@ -89,7 +89,9 @@ impl Replica {
     /// Sends the token that it has just picked to the first hop.
     pub(super) fn forward(&mut self, now: Time, out: &mut Out, token: u32) {
         // Once the client is back, every row that the ring had run ahead would stand before some other session's next token.
-        let is_unread = |it: &Reader| it.key.0 == self.client && it.feed.backlog(&self.outputs) > DECODE_ROWS;
+        let is_unread = |it: &Reader| {
+            it.key.0 == self.client && !self.outputs.step().covers(it.feed.backlog(&self.outputs))
+        };
         let is_cut_off =
             out.outbox.backpressured.contains(&self.client) && self.readers.iter().any(is_unread);
         if let Some(ring) = self.ring.as_mut().filter(|_| !is_cut_off) {
