@@ -58,12 +58,11 @@ pub struct Rows {
     /// The log's running hash, up to and including the last row.
     pub hash: u64,
     /// How many of the log's rows up to and including the last are drafts.
-    #[serde(skip)]
     pub drafts: u8,
 }
 
 /// Why a log did not take some rows.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Rejected {
     /// Earlier rows are missing, so the sender must start further back.
     Gap,
@@ -171,6 +170,11 @@ impl ActivationLog {
         self.marks[(position - self.first) as usize].prefix
     }
 
+    /// The token at `position`, in the log of boundary 0.
+    pub fn token_at(&self, position: u32) -> u32 {
+        self.values(position, 1)[0] as u32
+    }
+
     /// The values of `count` rows from `start`.
     pub fn values(&self, start: u32, count: u32) -> &[f32] {
         &self.values[(start - self.first) as usize * self.width..][..count as usize * self.width]
@@ -201,8 +205,14 @@ impl ActivationLog {
         (self.drafts, self.step) = (self.drafts + 1, Step::Drafted);
     }
 
-    /// Adds a token to the log of boundary 0.
+    /// Adds a token to the log of boundary 0. It commits the first draft if that is the same, and otherwise replaces them all.
     pub fn push_token(&mut self, token: u32) {
+        let end = self.end();
+        if self.drafts > 0 && self.token_at(end) == token {
+            return self.commit_to(end + 1);
+        } else if self.drafts > 0 {
+            self.truncate(end);
+        }
         self.push(0, &[token as f32]);
     }
 

@@ -20,6 +20,8 @@ pub(crate) struct Feed {
     /// The next position to send.
     pub next: u32,
     pub class: Class,
+    /// Whether the reader is sent drafts, when it is waited for. Nothing that is kept for later holds any.
+    pub takes_drafts: bool,
     mbit: f32,
     /// When the reader's rate limit lets more bulk go.
     pub rested: Time,
@@ -31,7 +33,7 @@ impl Feed {
     pub fn new(subscription: Subscription) -> Feed {
         let Subscription { serial, from, class, mbit } = subscription;
         let class = class.max(Class::Repair);
-        Feed { serial, next: from, class, mbit, rested: Time::ZERO, most_rows: u32::MAX }
+        Feed { serial, next: from, class, takes_drafts: true, mbit, rested: Time::ZERO, most_rows: u32::MAX }
     }
 
     /// Makes its messages start small and grow as TCP's congestion window does, so that one arrives in every round trip.
@@ -42,12 +44,27 @@ impl Feed {
     /// Follows a repeated subscription, which restarts the stream only if its serial is new.
     pub fn renew(&mut self, subscription: Subscription) {
         let next = if subscription.serial == self.serial { self.next } else { subscription.from };
-        *self = Feed { next, rested: self.rested, most_rows: self.most_rows, ..Feed::new(subscription) };
+        let Feed { rested, most_rows, takes_drafts, .. } = *self;
+        *self = Feed { next, rested, most_rows, takes_drafts, ..Feed::new(subscription) };
+    }
+
+    /// The log's drafts have been replaced from `position` on.
+    pub fn rewind(&mut self, position: u32) {
+        self.next = self.next.min(position);
     }
 
     /// How many of the log's rows have yet to be sent.
     pub fn backlog(&self, log: &ActivationLog) -> u32 {
-        log.end().saturating_sub(self.next.max(log.base()))
+        self.end(log).saturating_sub(self.next.max(log.base()))
+    }
+
+    /// The position before which it has sent all committed rows. Any that it has sent beyond are drafts.
+    pub fn committed(&self, log: &ActivationLog) -> u32 {
+        if (log.end()..=log.tip()).contains(&self.next) { log.end() } else { self.next }
+    }
+
+    fn end(&self, log: &ActivationLog) -> u32 {
+        if self.takes_drafts && self.class != Class::Background { log.tip() } else { log.end() }
     }
 
     /// The decode step that the reader is waiting for, if that is all there is to send.
@@ -58,7 +75,7 @@ impl Feed {
     /// The same, without its rows from `end` on.
     pub fn take_step_before(&mut self, log: &ActivationLog, end: u32) -> Option<Rows> {
         let backlog = self.backlog(log);
-        let count = backlog.saturating_sub(log.end().saturating_sub(end));
+        let count = backlog.saturating_sub(self.end(log).saturating_sub(end));
         (self.class != Class::Background && log.step().covers(backlog) && count > 0)
             .then(|| self.take(log, count))
     }

@@ -128,6 +128,8 @@ pub struct Request {
     pub trusts_sole_holders: bool,
     /// How long to wait without progress before giving up. A prefill or a replay that advances is progress.
     pub stall_timeout: Duration,
+    /// The driver has a drafter for it, which answers each [`Client::poll_draft_order`](crate::Client::poll_draft_order).
+    pub is_drafted: bool,
 }
 
 /// Which of a session's blocks a second peer must confirm.
@@ -157,6 +159,7 @@ impl Request {
             verified: false,
             trusts_sole_holders: false,
             stall_timeout: Duration::from_secs(600),
+            is_drafted: false,
         }
     }
 
@@ -223,6 +226,13 @@ pub enum SessionEvent {
         start: u32,
         /// `[positions][width]`.
         values: Floats,
+    },
+    /// In a [drafted](Request::is_drafted) session: the next `Token` is the last that one trip through the chain has yielded.
+    Trip {
+        /// How many it has yielded.
+        tokens: u32,
+        /// How many rows it has taken, wrong drafts included.
+        rows: u32,
     },
     /// The next token.
     Token {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::time::from_ms;
-use crate::{Cost, Sampler, SessionId, Span};
+use crate::{Cost, MOST_DRAFTS, Sampler, SessionId, Span};
 
 /// Activations, `[positions][width]`. A step of the hashed model fits without an allocation.
 pub type Floats = SmallVec<[f32; 4]>;
@@ -44,7 +44,7 @@ pub enum Work {
         from: Slot,
         /// The child.
         to: Slot,
-        /// All of the parent's positions, or whole pages of them.
+        /// All of the parent's committed positions, or whole pages of them.
         positions: u32,
         /// Whether the parent stays. Otherwise it is freed.
         is_kept: bool,
@@ -94,16 +94,18 @@ pub struct Job {
     /// The boundary at which `values` lie, which only the worker moves. It is beyond `pass` if a driver that emulates slower
     /// hardware has computed ahead of its clock, and was then interrupted.
     pub reached: u16,
-    /// The first position. The caches hold exactly those before it.
+    /// The first position. The caches hold those before it, and beyond at most some wrong drafts, which it replaces.
     pub start: u32,
     /// How many positions.
     pub positions: u32,
     /// The inputs, and then the outputs. The inputs of block 0 are token ids, one float each, except in a challenge.
     pub values: Floats,
-    /// If set, the head runs on the last output.
+    /// How many of the last positions are drafts.
+    pub drafts: u32,
+    /// If set, the head runs on the last committed output, and on the drafts after it.
     pub sampler: Option<Box<Sampler>>,
-    /// What the head picked.
-    pub token: Option<u32>,
+    /// What the head picked from each, up to the first that is not finite. A pick counts only if those before it are the drafts.
+    pub tokens: SmallVec<[u32; 4]>,
     /// A boundary inside `span` whose rows are wanted too.
     pub tap: Option<u16>,
     /// Those rows, once it has reached them.
@@ -121,8 +123,9 @@ impl Job {
             start,
             positions,
             values,
+            drafts: 0,
             sampler: None,
-            token: None,
+            tokens: SmallVec::new(),
             tap: None,
             tapped: Floats::new(),
         }
@@ -155,6 +158,50 @@ impl Job {
     /// The blocks of its pass that the worker has yet to compute.
     pub fn uncomputed(&self) -> Span {
         Span::new(self.reached.min(self.pass.end), self.pass.end)
+    }
+
+    /// How many outputs the head runs on.
+    pub fn heads(&self) -> u32 {
+        if self.sampler.is_some() { 1 + self.drafts } else { 0 }
+    }
+
+    /// Sets the `tokens` of `jobs` that hold their outputs, with as few reads of the head as their samplers allow.
+    pub fn sample(model: &Model, jobs: &mut [&mut Job]) {
+        let draws = jobs.iter().flat_map(|job| job.draws(model).take(job.heads_at_once()));
+        let mut picks = model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
+        for job in jobs {
+            let own: SmallVec<[_; 4]> = picks.by_ref().take(job.heads_at_once()).collect();
+            let mut tokens: SmallVec<[u32; 4]> = own.into_iter().map_while(Result::ok).collect();
+            if tokens.len() == job.heads_at_once() {
+                // Penalties count the picks before.
+                for (row, sampling, position, history) in job.draws(model).skip(tokens.len()) {
+                    let history = History { tokens: [&history.tokens, &tokens[..]].concat(), ..*history };
+                    let Ok(token) = model.sample(row, sampling, position, &history) else { break };
+                    tokens.push(token);
+                }
+            }
+            job.tokens = tokens;
+        }
+    }
+
+    fn heads_at_once(&self) -> usize {
+        if self.sampler.as_ref().is_some_and(|it| it.sampling.needs_history()) {
+            1
+        } else {
+            self.heads() as usize
+        }
+    }
+
+    /// What the sampler needs for each of its [heads](Self::heads).
+    fn draws<'a>(
+        &'a self,
+        model: &Model,
+    ) -> impl Iterator<Item = (&'a [f32], &'a Sampling, u32, &'a History)> + use<'a> {
+        let rows = self.values.chunks(model.info().width).zip(self.start..);
+        let rows = rows.skip((self.positions - self.heads()) as usize);
+        rows.filter_map(|(row, position)| {
+            self.sampler.as_deref().map(|it| (row, &it.sampling, position, &it.history))
+        })
     }
 
     /// Its tap, if the worker has yet to take it there in this batch.
@@ -202,7 +249,7 @@ impl BatchShape {
         let all = Job::blocks_of(jobs).blocks().take_while(|&block| block < stop);
         let blocks = all.filter(|&block| jobs.iter().any(|job| job.pass.contains(block))).count();
         let is_sampled = |job: &&Job| job.sampler.is_some() && job.pass.end.min(stop) == job.span.end;
-        let heads = jobs.iter().filter(is_sampled).count() as f32;
+        let heads = jobs.iter().filter(is_sampled).map(Job::heads).sum::<u32>() as f32;
         let rows = |job: &Job| job.positions as f32 * f32::from(job.pass.intersect(Span::new(0, stop)).len());
         let context = |job: &Job| rows(job) * (job.start + job.positions / 2) as f32 / 1000.0;
         BatchShape {
@@ -332,14 +379,11 @@ impl Worker {
         for (job, _) in moving.iter_mut().filter(|(job, _)| job.tap == Some(job.reached)) {
             job.tapped = job.values.clone();
         }
-        moving.retain(|(job, _)| job.reached == job.span.end && job.sampler.is_some());
-        let draws = moving.iter().filter_map(|(job, _)| {
-            let last = &job.values[job.values.len() - self.model.info().width..];
-            let Sampler { sampling, history } = job.sampler.as_deref()?;
-            Some((last, sampling, job.start + job.positions - 1, history))
-        });
-        let tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>());
-        moving.into_iter().zip(tokens).for_each(|((job, _), token)| job.token = token.ok());
+        let sampled = moving
+            .into_iter()
+            .map(|(job, _)| job)
+            .filter(|job| job.reached == job.span.end && job.sampler.is_some());
+        Job::sample(&self.model, &mut sampled.collect::<SmallVec<[_; 8]>>());
         Ok(())
     }
 
@@ -350,7 +394,13 @@ impl Worker {
         let (blocks, width) = (job.uncomputed().intersect(within), self.model.info().width);
         let skipped = usize::from(blocks.start - job.span.start);
         let caches = &mut caches.blocks[skipped..][..blocks.len().into()];
-        assert!(caches.iter().all(|it| it.positions() == job.start), "a job must continue its cache");
+        for cache in caches.iter_mut().filter(|it| it.positions() != job.start) {
+            assert!(
+                cache.positions().wrapping_sub(job.start) <= MOST_DRAFTS,
+                "a job must continue its cache"
+            );
+            cache.truncate(job.start);
+        }
         if blocks.start == 0 && (job.slot.is_replica() || job.values.len() == job.positions as usize) {
             let tokens =
                 std::mem::replace(&mut job.values, Floats::from_elem(0.0, job.positions as usize * width));
@@ -396,7 +446,7 @@ mod tests {
     fn finish(worker: &mut Worker, jobs: Vec<Job>) -> Vec<(Floats, Option<u32>)> {
         let next = jobs.iter().map(|job| prompt(job.slot.0, 2)).collect();
         let jobs = [jobs, next].into_iter().flat_map(|jobs| run(worker, jobs, 3, false));
-        jobs.map(|job| (job.values, job.token)).collect()
+        jobs.map(|job| (job.values, job.tokens.first().copied())).collect()
     }
 
     #[test]
@@ -406,7 +456,7 @@ mod tests {
         for stride in 1..4 {
             let mut worker = worker();
             let job = run(&mut worker, vec![prompt(0, 0)], stride, true).remove(0);
-            assert_eq!((job.pass, job.token), (Span::new(0, stride), None));
+            assert_eq!((job.pass, job.tokens.len()), (Span::new(0, stride), 0));
             assert_eq!(finish(&mut worker, vec![job.rest(), prompt(1, 0)]), expected);
         }
     }

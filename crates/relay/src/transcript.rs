@@ -155,7 +155,7 @@ impl Transcript {
                 }
             }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
-            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
+            SessionEvent::Cached { .. } | SessionEvent::Trip { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Replaying { done, total, left } => {
                 let left_s = left.as_secs();

@@ -212,6 +212,7 @@ fn translate(event: SessionEvent, is_verified: bool) -> Result<Event, ApiError> 
         SessionEvent::Unverified(spans) => {
             json!({"event": "unverified", "blocks": unverified::as_json(&spans)})
         }
+        SessionEvent::Trip { tokens, rows } => json!({"event": "trip", "tokens": tokens, "rows": rows}),
         SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
         SessionEvent::Stalled(stall) => {

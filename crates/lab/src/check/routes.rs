@@ -64,6 +64,7 @@ fn too_fast(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
     stages.sort_by_key(|stage| stage.hop.start);
     let race = Race { facts, client: Site::new(facts, &session.region, |_| false) };
     let (pass_ms, until_arrival_ms) = race.fastest_pass(&Vec::from_iter(&stages), 0.0);
+    let tokens_a_pass = if facts.scenario.drafts.is_some() { 1 + relay_protocol::MOST_DRAFTS } else { 1 };
     let mut start = session.asked_ms as f64;
     for (index, token) in session.tokens.iter().enumerate() {
         if let Some(earlier) = index.checked_sub(MOST_AHEAD + 1) {
@@ -75,7 +76,7 @@ fn too_fast(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
                 format!("token {index} came sooner than its peers could give it at their best"),
             ));
         }
-        start += pass_ms;
+        start += pass_ms / f64::from(tokens_a_pass);
     }
     None
 }

@@ -3,6 +3,7 @@
 
 mod allowance;
 mod ambush;
+mod drafters;
 mod extremes;
 mod judge;
 mod liars;
@@ -47,6 +48,8 @@ pub struct Options {
     pub caller_chooses: bool,
     /// Ask as the commands and the gateway do, whose users would sit out a long queue.
     pub patient: bool,
+    /// Give every client a drafter, which may be slow, always wrong or broken.
+    pub drafts: bool,
     /// `KEY=VALUE` settings that override each seed's strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
@@ -99,6 +102,7 @@ impl Options {
             (self.real_transport, " --real-transport"),
             (self.caller_chooses, " --caller-chooses"),
             (self.patient, " --patient"),
+            (self.drafts, " --drafts"),
         ];
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         let settings: String =
@@ -160,6 +164,7 @@ pub fn world(seed: u64, options: &Options) -> Scenario {
     if !options.ordinary {
         scenario = extremes::stretch(&scenario, &mut key.child("extremes", 0).draws());
     }
+    scenario.drafts = options.drafts.then(|| drafters::draw(key.child("drafter", 0)));
     scenario.network.real_transport = options.real_transport;
     scenario
 }

@@ -32,6 +32,9 @@ pub struct Session {
     /// How many positions of the prompt had their KV cache reused at every hop.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cached: Option<u32>,
+    /// With drafts, how many trips through the chain its tokens took, and how many rows those carried.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trips: Option<[u32; 2]>,
     /// As they were handed to the user.
     #[serde(default)]
     pub tokens: Vec<Token>,

@@ -182,7 +182,8 @@ fn batch_ms(cost: Cost, jobs: &[Job], stop: u16) -> f64 {
     let steps = blocks + usize::from(jobs.iter().any(is_sampled));
     let of_job = |job: &Job| {
         let (start, count) = (f64::from(job.start), f64::from(job.positions));
-        let head_ms = if is_sampled(job) { positions_ms(cost, start + count - 1.0, 1.0) } else { 0.0 };
+        let heads = f64::from(job.heads());
+        let head_ms = if is_sampled(job) { positions_ms(cost, start + count - heads, heads) } else { 0.0 };
         f64::from(passed(job).len()) * positions_ms(cost, start, count) + head_ms
     };
     steps as f64 * f64::from(cost.step_ms) + jobs.iter().map(of_job).sum::<f64>()

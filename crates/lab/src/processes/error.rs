@@ -24,6 +24,9 @@ pub enum Error {
         /// Why.
         source: io::Error,
     },
+    /// The scenario replays a drafter.
+    #[error("only a simulation can replay `[drafts]`; use --simulate, or leave the table out")]
+    Drafts,
     /// The hard limit on open files is too low.
     #[error(
         "this scenario needs {needed} open files a process, but the hard limit is {allowed}; \

@@ -88,6 +88,9 @@ fn play(
     dir: &Path,
     progress: impl FnMut(&Status),
 ) -> Result<History, Error> {
+    if scenario.drafts.is_some() {
+        return Err(Error::Drafts);
+    }
     let (part, recorder) = part.unzip();
     let model = ModelSpec::Seeded(scenario.model.blocks);
     let mut director = Director::new(scenario, Model::open(&model)?.info(), options);

@@ -40,6 +40,7 @@ impl Rogue {
                     pace_ms: 1.0,
                     rank: 0,
                     max_queue_ms: 0.0,
+                    tokens_per_trip: 1.0,
                     owed_rows: 0,
                 };
                 let (role, class) = (Role::Active, Class::Repair);

@@ -24,6 +24,7 @@ impl Rogue {
                     pace_ms: 1.0,
                     rank: u64::MAX,
                     max_queue_ms: 9e8,
+                    tokens_per_trip: 1.0,
                     owed_rows: 0,
                 }
             };

@@ -1,5 +1,6 @@
 //! A run's scores, as `docs/SCENARIOS.md` defines them, and a few that help to explain those.
 
+mod drafts;
 mod figure;
 mod heal;
 mod idle_chain;
@@ -48,6 +49,12 @@ pub struct Scores {
     pub pace_p50: Figure,
     /// The number that matters most.
     pub pace_p99: Figure,
+    /// With `[drafts]`, how many tokens a trip through the chain yielded. All scores of such a run are replayed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens_per_trip: Option<Figure>,
+    /// And how many rows went down the chain for each token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rows_per_token: Option<Figure>,
     /// The median of each session's longest wait between tokens.
     pub pause_p50: Figure,
     /// Its 99th percentile.
@@ -151,6 +158,7 @@ impl Scores {
         let unharmed = Ranked::from_iter(unharmed);
         let hops: Vec<_> =
             scored.iter().filter_map(|it| Some(it.session.routes.last()?.chain.len())).collect();
+        let drafted = drafts::Yield::of(&scored);
         let holes = timeline.holes(None).any;
         let broken = |promise| violations.iter().filter(|violation| violation.promise == promise).count();
         let mut violations_by_kind = BTreeMap::new();
@@ -166,6 +174,8 @@ impl Scores {
             idle_chain_ms: Figure(idle_chain_ms(scenario)),
             pace_p50: pace.percentile(50),
             pace_p99: pace.percentile(99),
+            tokens_per_trip: drafted.map(|it| Figure(it.tokens_per_trip)),
+            rows_per_token: drafted.map(|it| Figure(it.rows_per_token)),
             pause_p50: pause.percentile(50),
             pause_p99: pause.percentile(99),
             pause_max: pause.percentile(100),

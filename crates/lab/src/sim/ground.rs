@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use relay_model::Model;
+use relay_model::{Model, Reference};
 
 use super::dht::Directory;
 use super::network::Terrain;
 use super::trace::Trace;
 use crate::prices::Tariff;
+use crate::scenario::Drafts;
 use crate::world::draw::Key;
 use crate::world::{Director, Swarm};
 
@@ -17,6 +18,8 @@ pub(super) struct Ground {
     pub terrain: Terrain,
     pub directory: Directory,
     pub model: Arc<Model>,
+    /// Where clients have drafters, what those are like, and what tells them the true tokens.
+    pub drafts: Option<(Drafts, Reference)>,
     pub swarm: Swarm,
     pub tariff: Tariff,
     /// Of all that the simulator draws. The world's draws are the director's.

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use relay_model::Model;
 use relay_net::KeepWarm;
-use relay_protocol::{Client, Computed, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
+use relay_protocol::{Client, Computed, Draft, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 
+use super::drafter::Drafter;
 use super::dht::{Dht, Packet, Wave};
 use super::identity::Identity;
 use super::network::Arrival;
@@ -33,6 +34,7 @@ pub(super) struct Process {
     pub behind_timer: Vec<Stimulus>,
     pub software: Software,
     pub processor: Processor,
+    pub drafter: Drafter,
     pub dht: Dht,
     pub keep_warm: KeepWarm<Identity>,
 }
@@ -64,6 +66,8 @@ pub(super) enum Alarm {
     Timer(Nanos),
     /// With the time that it was set for. An interruption leaves a stale one behind.
     Computed(Nanos),
+    /// With the answer that a session's drafter has by then.
+    Drafted(SessionId, Option<Draft>),
     Remind(Wave),
     /// For [`KeepWarm`].
     Filler,
@@ -109,6 +113,7 @@ impl Process {
             behind_timer: Vec::new(),
             software,
             processor,
+            drafter: Drafter::default(),
             dht: Dht::new(node),
             keep_warm: KeepWarm::default(),
         }

@@ -70,7 +70,7 @@ impl Footstep {
                 Some(Footstep::Paired { reader: spec.id, serial: spec.serial, source: source.id })
             }
             Message::Status(ref it) => {
-                Some(Footstep::Held { reader: it.id, from, serial: it.serial, end: it.received })
+                Some(Footstep::Held { reader: it.id, from, serial: it.serial, end: it.received.saturating_add(it.drafted.into()) })
             }
             Message::Outputs { from: source, ref rows, .. } if rows.count() > 0 => {
                 Some(Footstep::Copied { source, from, positions: rows.start..rows.end() })

@@ -11,10 +11,7 @@ pub(crate) fn skew(job: &mut Job, salt: u32, model: &Model) {
     for value in job.values.iter_mut().chain(&mut job.tapped) {
         *value = f32::from_bits(value.to_bits() ^ salt);
     }
-    let last = &job.values[job.values.len() - model.info().width..];
-    let position = job.start + job.positions - 1;
-    job.token =
-        job.sampler.as_ref().and_then(|it| model.sample(last, &it.sampling, position, &it.history).ok());
+    Job::sample(model, &mut [job]);
 }
 
 #[cfg(test)]

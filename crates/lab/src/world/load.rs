@@ -121,6 +121,7 @@ impl Director {
         prompt.extend(self.new_tokens(&mut draws));
         let mut request = Request::new(prompt, max_tokens, sampling);
         request.verified = self.scenario.expect.verified;
+        request.is_drafted = self.scenario.drafts.is_some();
         // These users wait for as long as the run lasts.
         request.stall_timeout += std::time::Duration::from_secs_f64(self.scenario.end_s());
         self.open_session(client, request, turn);

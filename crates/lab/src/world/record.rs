@@ -183,6 +183,10 @@ impl Director {
                 sum.repair_ms += spent.repair_ms;
             }
             Progress::Stalled(stall) => line.notices.push(Notice { ms, kind: stalled(stall) }),
+            Progress::Trip { rows } => {
+                let [trips, all_rows] = line.trips.get_or_insert_default();
+                (*trips, *all_rows) = (*trips + 1, *all_rows + rows);
+            }
             Progress::Cached(positions) => line.cached = Some(positions),
             // A notice in the history would end the stall that this belongs to.
             Progress::Replaying => {}

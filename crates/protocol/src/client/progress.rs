@@ -19,7 +19,9 @@ pub(super) struct Progress<'a> {
     pub request: &'a Request,
     pub tokens: &'a ActivationLog,
     pub delivered: u32,
+    /// The time of a trip through the chain, and how many tokens come in that.
     pub pace_ms: f32,
+    pub tokens_per_trip: f32,
     pub waiting_since: Time,
     /// The time since then, and any in which its user waited for the swarm before the request.
     pub waited: Duration,
@@ -108,6 +110,7 @@ impl Progress<'_> {
             length: self.length(),
             expected_length: self.expected_length(),
             pace_ms: self.pace_ms.min(LARGEST_FIGURE),
+            tokens_per_trip: self.tokens_per_trip,
             rank: u64::from(self.delivered) << 32 | u64::from(self.ticket),
             // A session that is slow anyway bears a longer queue.
             max_queue_ms: to_ms(max_queue).max(4.0 * self.pace_ms).min(LARGEST_FIGURE),

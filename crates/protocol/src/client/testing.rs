@@ -62,6 +62,7 @@ pub(super) fn progress() -> Progress<'static> {
         tokens: &TOKENS,
         delivered: 2,
         pace_ms: 100.0,
+        tokens_per_trip: 1.0,
         waiting_since: Time::ZERO,
         rested: Time::ZERO,
         overdue_at: None,

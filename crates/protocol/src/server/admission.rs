@@ -171,7 +171,15 @@ mod tests {
     const STRANGER: NodeId = NodeId([1; 32]);
 
     fn demand(length: u32, rank: u64) -> Demand {
-        Demand { length, expected_length: length, pace_ms: 100.0, rank, max_queue_ms: 1000.0, owed_rows: 0 }
+        Demand {
+            length,
+            expected_length: length,
+            pace_ms: 100.0,
+            rank,
+            max_queue_ms: 1000.0,
+            tokens_per_trip: 1.0,
+            owed_rows: 0,
+        }
     }
 
     fn applicant(class: Class, length: u32, rank: u64) -> Applicant {

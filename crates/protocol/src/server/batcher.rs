@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::backfill::Backfill;
 use super::budget::{Budget, Conditions};
 use super::catch_up::Leaders;
+use super::price::RowTime;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
 use super::step_shares::StepShares;
@@ -51,6 +52,7 @@ pub(super) struct Batcher {
     steps_in_a_row: u16,
     /// How long it has spent on anything but decode steps.
     pub bulk_time: Duration,
+    pub row_time: RowTime,
 }
 
 impl Batcher {
@@ -72,6 +74,7 @@ impl Batcher {
             hurried_in_a_row: 0,
             steps_in_a_row: 0,
             bulk_time: Duration::ZERO,
+            row_time: RowTime::default(),
         }
     }
 
@@ -134,6 +137,11 @@ impl Batcher {
             .filter(|&class| class == Class::Repair || class == Class::Prefill)
             .and_then(ahead)
             .unwrap_or(0.0)
+    }
+
+    /// How many replicas wait in a class.
+    pub fn waiting(&self, class: Class) -> usize {
+        self.scheduler.jobs(class).count()
     }
 
     /// How long all queued repairs and prefills will take.
@@ -356,7 +364,10 @@ impl Batcher {
                 return Turn::Used(0.0);
             }
             replica.queued = None;
-            batch.push((id, replica.begin(now, replica.backlog())));
+            let job = replica.begin(now, replica.backlog());
+            self.row_time.all += from_ms(budget.cost.rows_ms(job.span, job.start, job.positions));
+            self.row_time.drafts += from_ms(budget.cost.rows_ms(job.span, job.start, job.drafts));
+            batch.push((id, job));
             Turn::Done(0.0)
         });
     }

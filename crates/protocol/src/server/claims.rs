@@ -145,6 +145,8 @@ impl Server {
             steps_per_s: 1e3 * self.steady.steps_per_ms,
             bulk_share: self.bulk_share.update(now, self.batcher.bulk_time),
             uplink_share: self.uplink_share.update(now, self.out.outbox.busy),
+            draft_share: self.load.draft_share,
+            token_ms: self.mean_token_ms(),
             compute_queue_ms: if self.span.is_empty() {
                 0.0
             } else {

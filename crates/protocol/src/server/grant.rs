@@ -25,7 +25,7 @@ pub(super) struct Growth {
 
 impl From<Demand> for Growth {
     fn from(demand: Demand) -> Growth {
-        let pace = crate::time::from_ms(demand.pace_ms).max(Duration::from_micros(1));
+        let pace = crate::time::from_ms(demand.token_ms()).max(Duration::from_micros(1));
         Growth { length: demand.length, end: demand.expected_length, pace, lingers: false }
     }
 }

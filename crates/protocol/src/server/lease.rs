@@ -124,8 +124,15 @@ mod tests {
     use crate::Demand;
     use crate::limits::{LAPSE, LEASE, SUSPICION_MEMORY};
 
-    const DEMAND: Demand =
-        Demand { length: 10, expected_length: 20, pace_ms: 100.0, rank: 7, max_queue_ms: 0.0, owed_rows: 0 };
+    const DEMAND: Demand = Demand {
+        length: 10,
+        expected_length: 20,
+        pace_ms: 100.0,
+        rank: 7,
+        max_queue_ms: 0.0,
+        tokens_per_trip: 1.0,
+        owed_rows: 0,
+    };
 
     fn standing(lease: &Lease, after: Duration) -> Standing {
         lease.standing(Time::ZERO + after, Role::Active, (DEMAND.into(), DEMAND.rank), true)

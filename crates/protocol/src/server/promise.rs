@@ -133,7 +133,8 @@ fn at_pace(demand: Demand, pace_ms: f32) -> Demand {
     let reach = ((to_ms(LONGEST_FORECAST) / pace_ms) as u32).max(GROWTH_POSITIONS);
     Demand {
         expected_length: demand.expected_length.min(demand.length.saturating_add(reach)),
-        pace_ms: demand.pace_ms.max(pace_ms / MOST_SPEED_UP),
+        pace_ms: demand.token_ms().max(pace_ms / MOST_SPEED_UP),
+        tokens_per_trip: 1.0,
         ..demand
     }
 }
@@ -143,7 +144,15 @@ mod tests {
     use super::*;
 
     fn demand(length: u32, expected_length: u32) -> Demand {
-        Demand { length, expected_length, pace_ms: 100.0, rank: 0, max_queue_ms: 0.0, owed_rows: 0 }
+        Demand {
+            length,
+            expected_length,
+            pace_ms: 100.0,
+            rank: 0,
+            max_queue_ms: 0.0,
+            tokens_per_trip: 1.0,
+            owed_rows: 0,
+        }
     }
 
     #[test]

@@ -41,6 +41,20 @@ impl Server {
         self.on_changed(now, id, false);
     }
 
+    pub(super) fn on_commit(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        id: ReplicaId,
+        length: u32,
+        prefixes: [u64; 2],
+    ) {
+        if let Some(replica) = self.table.live.get_mut(&id).filter(|it| from == it.client) {
+            replica.on_commit(length, prefixes);
+            self.on_changed(now, id, false);
+        }
+    }
+
     /// Brings the schedulers, the store and the client up to date with a replica.
     pub(super) fn on_changed(&mut self, now: Time, id: ReplicaId, has_computed: bool) {
         let replica = self.table.live.get_mut(&id).expect("it has just changed");

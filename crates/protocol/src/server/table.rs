@@ -174,7 +174,7 @@ impl Table {
 
     pub fn on_resized(&mut self, id: ReplicaId) {
         let replica = &self.live[&id];
-        self.store.resize(id, replica.begun, replica.saved_rows());
+        self.store.resize(id, replica.cached(), replica.saved_rows());
     }
 
     /// Frees the most rows that any tap holds, and says whose it was.
@@ -183,7 +183,7 @@ impl Table {
             self.live.values_mut().chain(self.retained.values_mut()).filter(|it| it.tapped_rows() > 0);
         let replica = tapped.max_by_key(|it| (it.tapped_rows(), it.spec.id))?;
         replica.give_up_tap();
-        self.store.resize(replica.spec.id, replica.begun, replica.saved_rows());
+        self.store.resize(replica.spec.id, replica.cached(), replica.saved_rows());
         Some(replica.spec.id)
     }
 

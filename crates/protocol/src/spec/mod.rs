@@ -113,9 +113,11 @@ pub struct Status {
     pub id: ReplicaId,
     /// The latest spec that it has seen.
     pub serial: u32,
-    /// How many inputs it has.
+    /// How many committed inputs it has.
     pub received: u32,
-    /// How many positions its KV cache holds.
+    /// How far beyond those it has ever had drafts.
+    pub drafted: u8,
+    /// How many committed positions its KV cache holds.
     pub computed: u32,
     /// The next position that it will send to the client. Whatever the client lacks before that was lost.
     pub copied: u32,

@@ -22,8 +22,10 @@ pub struct Demand {
     pub length: u32,
     /// The length that the peer should keep room for.
     pub expected_length: u32,
-    /// The time between two decode steps.
+    /// The time between two decode steps, which is that of a trip through the chain.
     pub pace_ms: f32,
+    /// How many tokens the session gains in that time. Without drafts it is 1.
+    pub tokens_per_trip: f32,
     /// Among sessions that are short of room, the higher goes first. Every peer sees the same order.
     pub rank: u64,
     /// The session would rather be refused than wait longer than this behind others' work.
@@ -75,6 +77,12 @@ pub struct Load {
     pub bulk_share: f32,
     /// The share of the last few seconds in which its uplink was sending.
     pub uplink_share: f32,
+    /// The share that it spent on drafts, which would give way to other work.
+    #[serde(default)]
+    pub draft_share: f32,
+    /// What a token takes in its sessions, on average.
+    #[serde(default)]
+    pub token_ms: f32,
     /// The repairs and prefills that it has yet to compute.
     pub compute_queue_ms: f32,
     /// The repairs and prefills that it has yet to send.
@@ -82,6 +90,11 @@ pub struct Load {
 }
 
 impl Demand {
+    /// The time between two tokens.
+    pub(crate) fn token_ms(&self) -> f32 {
+        self.pace_ms / self.tokens_per_trip
+    }
+
     /// Whether the session has had a token: the upper half of its rank counts them.
     pub(crate) fn has_tokens(&self) -> bool {
         self.rank >> 32 > 0
@@ -92,6 +105,7 @@ impl Demand {
             && self.length <= self.expected_length
             && self.expected_length <= model.context
             && is_sane(self.pace_ms)
+            && (1.0..=(1 + crate::MOST_DRAFTS) as f32).contains(&self.tokens_per_trip)
             && is_sane(self.max_queue_ms)
     }
 }
@@ -113,10 +127,18 @@ impl Load {
 
     pub(crate) fn is_valid(&self) -> bool {
         let Cost { step_ms, position_ms, context_ms } = self.cost;
-        [step_ms, position_ms, context_ms, self.steps_per_s, self.compute_queue_ms, self.uplink_queue_ms]
-            .into_iter()
-            .all(is_sane)
-            && [self.cache_share, self.rows_share, self.bulk_share, self.uplink_share]
+        [
+            step_ms,
+            position_ms,
+            context_ms,
+            self.steps_per_s,
+            self.token_ms,
+            self.compute_queue_ms,
+            self.uplink_queue_ms,
+        ]
+        .into_iter()
+        .all(is_sane)
+            && [self.cache_share, self.rows_share, self.bulk_share, self.uplink_share, self.draft_share]
                 .iter()
                 .all(|it| (0.0..=1.0).contains(it))
     }

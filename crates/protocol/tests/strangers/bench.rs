@@ -254,6 +254,7 @@ pub fn demand(positions: u32) -> Demand {
         pace_ms: 333.0,
         rank: 1,
         max_queue_ms: 10_000.0,
+        tokens_per_trip: 1.0,
         owed_rows: 0,
     }
 }

@@ -45,6 +45,9 @@ pub struct Args {
     /// Ask as the commands and the gateway do, whose users would sit out a long queue
     #[arg(long)]
     patient: bool,
+    /// Give every client a drafter, which may be slow, always wrong or broken
+    #[arg(long)]
+    drafts: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -69,6 +72,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         real_transport,
         caller_chooses,
         patient,
+        drafts,
         strategy,
         trace,
         redraw,
@@ -82,6 +86,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         real_transport,
         caller_chooses,
         patient,
+        drafts,
         strategy,
         trace,
         redraw,

@@ -128,7 +128,7 @@ impl Pipeline {
     /// The session has delivered a token, and is now `progress.length()` long.
     pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let length = progress.length();
-        self.flow.on_token(length);
+        self.flow.on_token(progress);
         self.replicas.iter_mut().for_each(Replica::forgive);
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();

@@ -83,12 +83,16 @@ impl Flow {
         match log.accept(rows) {
             Ok(_) => {
                 let most = progress.length() + progress.window;
-                if log.end() > most {
+                if log.tip() > most {
                     log.truncate(most);
                 }
                 if !is_last {
+                    if log.tip() > log.end() {
+                        log.truncate(log.end());
+                    }
                     return Arrival::Other;
                 }
+                self.commit(progress);
                 self.ring.on_output(is_forwarded);
                 Arrival::Last
             }
@@ -169,7 +173,9 @@ impl Flow {
         if replicas.route.is_empty() || !progress.may_start {
             return None;
         }
-        let is_eager = is_overdue || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
+        let has_drafts = progress.tokens.tip() > progress.length();
+        let is_eager =
+            is_overdue || has_drafts || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
         let mut wake = None;
         let fed = replicas.iter().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part());
         let fed: SmallVec<[_; 8]> =
@@ -201,9 +207,10 @@ impl Flow {
 
     // What is dropped.
 
-    /// Frees the outputs that the tokens of a session of this `length` were picked from.
-    pub fn on_token(&mut self, length: u32) {
-        self.outputs.forget_before(length - 1);
+    /// Frees the outputs that the session's tokens were picked from.
+    pub fn on_token(&mut self, progress: &Progress<'_>) {
+        self.commit(progress);
+        self.outputs.forget_before(progress.awaited());
     }
 
     /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
@@ -266,6 +273,11 @@ impl Flow {
             self.on_rewired(progress);
         }
         is_change
+    }
+
+    /// The awaited output may have come as a draft, where no ring has judged it.
+    fn commit(&mut self, progress: &Progress<'_>) {
+        self.outputs.commit(progress.awaited(), progress.tokens.prefix_at(progress.awaited()));
     }
 
     fn log_mut(&mut self, boundary: u16) -> Option<&mut ActivationLog> {

@@ -450,6 +450,7 @@ impl Pipeline {
             if let Some(instruction) =
                 wirer.instruction(now, shared, progress, self.replicas.get(epoch).expect("just seen"))
             {
+                self.replicas.get(epoch).expect("just seen").commit(now, shared, progress.tokens);
                 self.instruct(now, shared, epoch, instruction);
             }
             retry =

@@ -60,7 +60,7 @@ impl SavedInputs {
     ) -> Vec<u16> {
         let (config, sessions, length) = (&shared.config, shared.sessions.max(1) as f32, progress.length());
         let row_ms = transfer_ms(config.position_bytes, DOWNLINK_SHARE * config.link.down_mbit / sessions);
-        let by_link = ((progress.pace_ms / row_ms) as usize).saturating_sub(1);
+        let by_link = ((progress.pace_ms / progress.tokens_per_trip / row_ms) as usize).saturating_sub(1);
         let log_bytes = u64::from(progress.planned_length()) * u64::from(config.position_bytes);
         let by_memory = (MOST_SAVED_BYTES / sessions as u64 / log_bytes.max(1)) as usize;
         let hops = replicas.route.iter().skip(1);

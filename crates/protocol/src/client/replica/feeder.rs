@@ -80,6 +80,11 @@ impl Feeder {
         self.feed.map_or(0, |feed| feed.next)
     }
 
+    /// The drafts that it has been sent from `position` on were wrong.
+    pub fn rewind(&mut self, position: u32) {
+        self.feed.iter_mut().for_each(|feed| feed.rewind(position));
+    }
+
     /// Starts from what the replica has `received`, at first and whenever rows were lost.
     pub(super) fn on_status(&mut self, received: u32, has_lost_rows: bool, mbit: f32) {
         if self.feed.is_none() || has_lost_rows {

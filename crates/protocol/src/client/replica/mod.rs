@@ -357,7 +357,11 @@ impl Replica {
             serial: spec.serial,
             at: now,
             length: spec.demand.length,
-            fed: self.feeder.next(),
+            fed: if self.span.start == 0 {
+                self.feeder.next().min(spec.demand.length)
+            } else {
+                self.feeder.next()
+            },
         };
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
@@ -370,6 +374,15 @@ impl Replica {
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
             shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+        }
+    }
+
+    /// Tells it which drafts are among the session's `tokens`, if it may hold any. Its next status then counts them.
+    pub fn commit(&self, now: Time, shared: &mut Shared, tokens: &ActivationLog) {
+        if tokens.step() == Step::Drafted && self.is_granted() && !self.was_standby() {
+            let length = tokens.end();
+            let prefixes = [length - 2, length - 1].map(|position| tokens.prefix_at(position));
+            shared.outbox.send(now, &self.advert.contact, Message::Commit { id: self.id, length, prefixes });
         }
     }
 

@@ -14,7 +14,7 @@ pub(in crate::client) enum Vouching {
     /// The spec with this `serial` has changed its source.
     Inherited {
         serial: u32,
-        /// It held the rows before this one by then, at the most. None until it has answered.
+        /// It had held the rows before this one by then, at the most, and drafts that it has replaced count too. None until it has answered.
         end: Option<u32>,
         /// The new source has since sent the same rows before this one.
         confirmed: u32,
@@ -31,7 +31,7 @@ impl Vouching {
         if let Vouching::Inherited { serial, end, .. } = self
             && status.serial >= *serial
         {
-            end.get_or_insert(status.received);
+            end.get_or_insert(status.received.saturating_add(status.drafted.into()));
         }
     }
 

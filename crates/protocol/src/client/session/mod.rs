@@ -2,7 +2,9 @@
 //!
 //! This module delivers tokens, and [`waiting`] explains their absence. Each other module is a part that they consult.
 
+pub(crate) mod drafting;
 mod first_token;
+mod guesses;
 mod notices;
 mod pace;
 mod replay_progress;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use rand::RngExt;
 use relay_model::{Digest, NotFinite};
 
+use self::drafting::Drafting;
 use self::notices::Notices;
 use self::standstill::Standstill;
 use self::stream::{Phase, Stream};
@@ -27,8 +30,8 @@ use super::verify::Verifier;
 use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE};
 use crate::time::to_ms;
 use crate::{
-    Floats, Footprint, GenerateError, Message, NodeId, Output, Request, SessionEvent, SessionId, Spent, Time,
-    Work,
+    Draft, Floats, Footprint, GenerateError, Message, NodeId, Output, Request, SessionEvent, SessionId,
+    Spent, Time, Work,
 };
 
 /// A client looks this often whether a session that it holds back may start.
@@ -37,6 +40,7 @@ const HOLD_BACK_PERIOD: Duration = Duration::from_millis(125);
 pub(super) struct Session {
     stream: Stream,
     verifier: Verifier,
+    drafting: Option<Box<Drafting>>,
     notices: Notices,
     standstill: Standstill,
     digest: Digest,
@@ -63,6 +67,7 @@ impl Session {
         let inherited = prefix.replicas.first().map_or(0, |(.., parent)| parent.positions);
         verifier.adopt(shared, id, prefix);
         Session {
+            drafting: Drafting::new(now, &request),
             stream: Stream::new(now, &shared.config, id, request, shared.rng.random()),
             verifier,
             notices: Notices::new(now),
@@ -114,6 +119,10 @@ impl Session {
         }
     }
 
+    pub fn on_draft(&mut self, shared: &Shared, draft: Option<Draft>) {
+        self.drafting.iter_mut().for_each(|it| it.on_answer(shared, &self.stream.tokens, draft));
+    }
+
     /// Delivers the token that was picked from the output at `position`.
     pub fn on_sampled(
         &mut self,
@@ -140,6 +149,8 @@ impl Session {
         let mut spent = self.verifier.lead().spent;
         if std::mem::take(&mut self.was_repaired) {
             spent = Spent { repair_ms: wait_ms, ..Spent::default() };
+        } else if self.drafting.as_ref().is_some_and(|it| it.is_ahead) {
+            spent = Spent::default();
         } else if index > 0 {
             self.stream.pace.on_token(to_ms(now - self.stream.rested));
         }
@@ -154,14 +165,20 @@ impl Session {
         if self.notices.on_token(now) {
             self.tell(now, shared, SessionEvent::Resumed);
         }
-        self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
         let is_end = !self.stream.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
         if self.stream.most_room.is_some() {
             self.fit_room_to_holders(now, shared);
         }
         let fills_the_swarm =
             self.stream.names_no_limit && self.stream.most_room == Some(self.stream.length());
-        if is_end || fills_the_swarm || index + 1 == self.stream.request.max_tokens {
+        let is_last = is_end || fills_the_swarm || index + 1 == self.stream.request.max_tokens;
+        if let Some(trip) =
+            self.drafting.as_mut().and_then(|it| it.on_token(&self.stream.tokens, token, is_last))
+        {
+            shared.outbox.push(now, Output::Event((self.stream.id, trip)));
+        }
+        self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
+        if is_last {
             self.close(now, shared, self.stream.length());
             return self.tell(now, shared, SessionEvent::Done(self.digest));
         }
@@ -169,6 +186,12 @@ impl Session {
             .drain(..)
             .for_each(|it| shared.outbox.push(now, Output::Event((self.stream.id, it))));
         self.stream.tokens.push_token(token);
+        if let Some(drafting) = &mut self.drafting {
+            self.stream.tokens_per_trip = drafting.review(now, shared, &self.stream);
+            if !drafting.is_ahead {
+                self.verifier.pipelines().for_each(|it| it.on_correction(self.stream.length() - 1));
+            }
+        }
         // A token that has gone round a ring cannot be held back.
         let rest = shared.rest(now, self.stream.pace.mean_ms());
         let turn = shared.take_downlink_turn(now, self.stream.chains);
@@ -206,6 +229,7 @@ impl Session {
         if self.stream.phase == Phase::Closed {
             return None;
         }
+        self.draft(now, shared);
         let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
         let wake = match self.verifier.advance(now, shared, progress) {
             Ok(wake) => wake,
@@ -228,6 +252,19 @@ impl Session {
             self.report_replay(now, shared);
         }
         (self.stream.phase != Phase::Closed).then(|| notice.map_or(wake, |notice| notice.min(wake)))
+    }
+
+    /// Sends the drafts that are worth it, while the session waits for its chains and the client has time and downlink to spare.
+    fn draft(&mut self, now: Time, shared: &mut Shared) {
+        let Some(drafting) = &mut self.drafting else { return };
+        let Stream { chains, rested, .. } = self.stream;
+        let is_free = self.stream.is_waiting()
+            && rested <= now
+            && !shared.is_busy(now)
+            && !shared.rations_downlink(chains);
+        let price_ms = if is_free { self.verifier.draft_price_ms(self.stream.length()) } else { None };
+        let window = stream::window(&shared.config, chains);
+        drafting.advance(shared, &mut self.stream, price_ms, window);
     }
 
     fn hold_back(&mut self, now: Time, shared: &mut Shared, reason: GenerateError) -> Option<Time> {
@@ -287,6 +324,9 @@ impl Session {
         let positions = if is_unstarted { self.inherited } else { positions };
         let is_reusable = self.stream.request.tap.is_none() && positions > 0;
         let lineage = self.stream.request.verified.then(|| self.verifier.lineage());
+        if is_reusable {
+            self.verifier.pipelines().for_each(|it| it.commit(now, shared, &self.stream.tokens));
+        }
         // Refilling standbys and saved inputs at every turn of a conversation would cost more than the turns do.
         let mut retained = self.verifier.close(now, shared, |replica| {
             is_reusable

@@ -24,9 +24,10 @@ pub(super) struct Stream {
     pub id: SessionId,
     pub request: Request,
     pub phase: Phase,
-    /// The prompt, and the tokens that have been delivered.
+    /// The prompt, the tokens that have been delivered, and the drafts that are under way.
     pub tokens: ActivationLog,
     pub pace: Pace,
+    pub tokens_per_trip: f32,
     /// The last token, or the request.
     pub waiting_since: Time,
     /// Until the first token: how long its user had waited for the swarm before the request.
@@ -81,6 +82,7 @@ impl Stream {
             phase: Phase::Admitting,
             tokens,
             pace: Pace::new(),
+            tokens_per_trip: 1.0,
             waiting_since: now,
             waited_before: Duration::ZERO,
             rested: now,
@@ -161,6 +163,7 @@ impl Stream {
             tokens: &self.tokens,
             delivered: self.delivered(),
             pace_ms: self.pace.mean_ms(),
+            tokens_per_trip: self.tokens_per_trip,
             waiting_since: self.waiting_since,
             waited: self.waited(now),
             rested: self.rested,
@@ -224,7 +227,7 @@ pub(super) fn opening_time(shared: &Shared) -> Duration {
     OPENING_ROUND_TRIPS * shared.far_round_trip
 }
 
-fn window(config: &NodeConfig, chains: u32) -> u32 {
+pub(super) fn window(config: &NodeConfig, chains: u32) -> u32 {
     let by_link = to_ms(LONGEST_ROW_BURST) / transfer_ms(config.position_bytes, config.link.down_mbit);
     (by_link as u32).clamp(1, if chains > 1 { VERIFIED_WINDOW } else { WINDOW })
 }

@@ -71,6 +71,7 @@ pub(super) struct Shared {
     pub budget: Budget,
     pub brake: Brake,
     pub plans_made: u64,
+    pub draft_orders: std::collections::VecDeque<crate::DraftOrder>,
     last_epoch: u32,
 }
 
@@ -100,6 +101,7 @@ impl Shared {
             budget: Budget::new(),
             brake: Brake::default(),
             plans_made: 0,
+            draft_orders: Default::default(),
             last_epoch: 0,
             config,
         }

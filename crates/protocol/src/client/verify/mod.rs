@@ -130,6 +130,13 @@ impl Verifier {
         self.sides.iter().map(|side| side.pipeline.forecast.token_ms).fold(0.0, f32::max)
     }
 
+    /// What a draft costs on all its chains. There is no price while any cannot take one, or once the next token can be picked.
+    pub fn draft_price_ms(&self, length: u32) -> Option<f32> {
+        let is_awaited = self.sides.iter().any(|side| !side.pipeline.has_output(length));
+        let prices = self.sides.iter().map(|side| side.pipeline.draft_price_ms());
+        (is_awaited && self.sides.len() == self.quorum).then(|| prices.sum())?
+    }
+
     pub fn prefilled(&self, length: u32) -> u32 {
         self.sides.iter().map(|side| side.pipeline.prefilled(length).0).min().unwrap_or(0)
     }

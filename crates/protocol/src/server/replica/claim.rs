@@ -37,8 +37,9 @@ impl Replica {
 
     /// The length that it would have by now, if it had gone on at the pace that it claims since its last row.
     pub fn due_length(&self, now: Time) -> u32 {
-        let Demand { length, expected_length, pace_ms, .. } = self.demand();
-        length.saturating_add((to_ms(now - self.lease.progressed()) / pace_ms) as u32).min(expected_length)
+        let demand = self.demand();
+        let since = to_ms(now - self.lease.progressed()) / demand.token_ms();
+        demand.length.saturating_add(since as u32).min(demand.expected_length)
     }
 
     /// See [`Promise::debt`].
@@ -91,7 +92,8 @@ impl Replica {
 
     /// What its inputs take of the downlink once it has caught up.
     pub fn steady_mbit(&self, now: Time, out: &Out) -> f32 {
-        transfer_ms(self.inputs.row_bytes(out.outbox.position_bytes), 1.0) / self.believed_pace_ms(now)
+        transfer_ms(self.inputs.row_bytes(out.outbox.position_bytes), 1.0) * self.spec.demand.tokens_per_trip
+            / self.believed_pace_ms(now)
     }
 
     /// The rows that it keeps in ordinary memory.

@@ -36,7 +36,7 @@ impl Replica {
         }
         // A spec that was lost may have named another source, for all that the client knows. A first hop reads only tokens.
         if (is_rewired || self.spec.serial - old.serial > 1) && self.open.span.start > 0 {
-            self.inlet.inherited = self.inputs.end();
+            self.inlet.inherited = self.inputs.end().max(self.wake.furthest);
         }
         if (old.role, old.class) != (self.spec.role, self.spec.class) || !self.is_fed(now) {
             self.subscribe(now, out, true);
@@ -78,15 +78,19 @@ impl Replica {
             if rows.count() > 0 {
                 self.inlet.fed = Some(now);
                 // A ring answers each question with its latest token. If that led to another question, they would never end.
-                if rows.end() > self.inlet.furthest {
-                    (self.inlet.furthest, self.inlet.watch) = (rows.end(), Watch::Waiting);
+                if rows.committed_end() > self.inlet.furthest {
+                    (self.inlet.furthest, self.inlet.watch) = (rows.committed_end(), Watch::Waiting);
                 }
             }
         }
-        let was_waiting = self.inputs.end() == self.begun;
-        match self.inputs.accept(rows) {
+        let (was_waiting, mut verdict) = (self.inputs.tip() == self.begun, Ok(None));
+        self.change_inputs(|replica| {
+            verdict = replica.inputs.accept(rows);
+            verdict.ok().flatten()
+        });
+        match verdict {
             Ok(_) if is_from_source => self.confirm(now, out, serial, rows),
-            Ok(_) => self.acknowledged = self.acknowledged.max(rows.end()),
+            Ok(_) => self.acknowledged = self.acknowledged.max(rows.committed_end()),
             // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
             Err(Rejected::Gap)
                 if is_from_source && serial == self.inlet.serial && self.open.span.start > 0 =>
@@ -96,9 +100,14 @@ impl Replica {
             Err(Rejected::Gap | Rejected::Stale) => {}
             Err(Rejected::Mismatch) => self.report_mismatch(),
         }
+        if let Some(token) = self.ring.as_ref().and_then(|ring| ring.latest.clone()) {
+            self.judge(&token);
+        }
+        let price_ms = if is_from_source && rows.count() > 0 { spent.price_ms } else { self.spent.price_ms };
         if was_waiting {
             (self.spent, self.since) = (spent, now);
         }
+        self.spent.price_ms = price_ms;
         if !self.inlet.is_subscribed {
             self.subscribe(now, out, true);
         }
@@ -107,19 +116,26 @@ impl Replica {
     /// The first row that it wants of its source. That is one that it has, if only an earlier source stands for it and no token
     /// has come of it yet: the client delivers none until the present source has sent the same.
     fn first_wanted(&self) -> u32 {
-        let unconfirmed = self.inlet.confirmed.max(self.spec.demand.length.saturating_sub(1));
-        if unconfirmed < self.inlet.inherited { unconfirmed } else { self.inputs.end() }
+        self.unconfirmed().unwrap_or(u32::MAX).min(self.inputs.end())
+    }
+
+    /// The first position for which it has had a row from an earlier source, if a token may yet rest on that.
+    fn unconfirmed(&self) -> Option<u32> {
+        Some(self.inlet.confirmed.max(self.spec.demand.length.saturating_sub(1)))
+            .filter(|&it| it < self.inlet.inherited)
     }
 
     /// Notes that its source has sent `rows` that agree with its log, and tells the client if that waits for them.
     fn confirm(&mut self, now: Time, out: &mut Out, serial: u32, rows: &Rows) {
-        let wanted = self.first_wanted();
+        let (wanted, is_awaited) = (self.first_wanted(), self.unconfirmed().is_some());
+        // An earlier source may have passed a wrong draft off as committed, to replace a forgery that is already on its way.
+        let end = if rows.committed_end() >= self.inputs.end() { rows.end() } else { rows.committed_end() };
         if rows.count() == 0 {
             // Rows that it has already were lost, which leaves no gap in its log.
             self.inlet.is_subscribed &= rows.start <= wanted || serial != self.inlet.serial;
-        } else if rows.end() > self.inlet.confirmed {
-            self.inlet.confirmed = rows.end();
-            if wanted < self.inlet.inherited {
+        } else if end > self.inlet.confirmed {
+            self.inlet.confirmed = end;
+            if is_awaited {
                 self.tell_confirmed(now, out);
             }
         }

@@ -1,6 +1,7 @@
 //! One replica on its peer: a cursor that moves through the input log and extends the output log.
 
 mod claim;
+mod drafts;
 mod heritage;
 mod inputs;
 mod outputs;
@@ -10,6 +11,7 @@ use relay_model::{ModelInfo, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::drafts::Wake;
 pub(super) use self::heritage::Heritage;
 use self::streams::{Inlet, Ring};
 pub(super) use self::streams::{Reader, ReaderKey};
@@ -19,6 +21,7 @@ use super::promise::Promise;
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
+use crate::drafts::Credit;
 use crate::feed::BACKGROUND_ROWS;
 use crate::time::{from_ms, to_ms};
 use crate::{
@@ -50,9 +53,13 @@ pub(super) struct Replica {
     pub outputs: ActivationLog,
     /// The rows at its [`Open::tap`], unless they have been given up.
     tapped: Option<ActivationLog>,
-    /// Positions in the KV cache, or in the batch under way.
+    /// Positions in the KV cache, or in the batch under way. Both count drafts that have not proved wrong.
     pub begun: u32,
     pub computed: u32,
+    wake: Wake,
+    credit: Credit,
+    /// Its outputs are the model's last.
+    is_last: bool,
     /// When its last job ended.
     pub stepped: Time,
     /// The class in which it waits for compute.
@@ -100,6 +107,9 @@ impl Replica {
             tapped: open.tap.map(|tap| ActivationLog::new(model, tap, 0..open.limit)),
             begun: 0,
             computed: 0,
+            wake: Wake::default(),
+            credit: Credit::GRANTED,
+            is_last: open.span.end == model.blocks,
             stepped: now,
             queued: None,
             inlet: Inlet::default(),
@@ -161,8 +171,9 @@ impl Replica {
             id: self.spec.id,
             serial: self.spec.serial,
             received: self.inputs.end(),
-            computed: self.computed,
-            copied: copy.map_or(0, |reader| reader.feed.next),
+            drafted: self.wake.furthest.saturating_sub(self.inputs.end()) as u8,
+            computed: self.settled(),
+            copied: copy.map_or(0, |reader| reader.feed.committed(&self.outputs)),
             queue_ms: queue_ms as u32,
             source_silent_ms: self.source_silence(now).as_millis().try_into().unwrap_or(u32::MAX),
             has_mismatch: self.has_mismatch,
@@ -190,8 +201,9 @@ impl Replica {
         let source = self.spec.source.take();
         self.unsubscribe(now, out, source.as_ref());
         (self.readers, self.revoked, self.ring, self.spec.sampler) = Default::default();
+        self.change_inputs(|replica| Some(replica.drop_drafts()));
         if self.spec.role == Role::Active {
-            self.inputs.truncate(self.begun);
+            self.inputs.truncate(self.begun.min(self.inputs.end()));
             self.inputs.forget_before(self.begun);
         }
         [&mut self.inputs, &mut self.outputs]
@@ -209,12 +221,18 @@ impl Replica {
         } else {
             u32::MAX
         };
-        self.inputs.end().min(allowed).saturating_sub(self.begun)
+        self.wanted_end().min(allowed).saturating_sub(self.begun)
+    }
+
+    /// The end of the inputs that it should compute. Drafts count only if a session waits for them, and has not wasted too many.
+    fn wanted_end(&self) -> u32 {
+        let drafts = if self.class() == Class::Background { 0 } else { self.credit.rows() };
+        self.inputs.tip().min(self.inputs.end() + drafts)
     }
 
     /// Whether the next move is not this peer's. A ring that is a window ahead has an input, but waits for its client.
     pub fn is_idle(&self) -> bool {
-        self.inputs.end() == self.computed
+        self.inputs.end() <= self.computed
             || !self.is_on_probation && self.begun == self.computed && self.backlog() == 0
     }
 
@@ -231,39 +249,41 @@ impl Replica {
         self.spent.queue_ms += to_ms(now - std::mem::replace(&mut self.since, now));
         let start = self.begun;
         self.begun += positions;
+        self.wake.written = self.begun;
         let values = Floats::from_slice(self.inputs.values(start, positions));
         Job {
-            sampler: self.sampler(),
+            drafts: self.begun.saturating_sub(self.inputs.end().max(start)),
+            sampler: self.sampler(start),
             tap: self.tap(),
             ..Job::new(self.slot, self.open.span, start, positions, values)
         }
     }
 
-    /// Only the session's newest position is worth sampling.
-    fn sampler(&self) -> Option<Box<Sampler>> {
-        let sampler = self.spec.sampler.as_ref().filter(|_| self.ring.is_some())?;
-        let is_newest = self.begun == self.inputs.end() && self.begun >= self.spec.demand.length;
-        let has_history =
-            !sampler.sampling.needs_history() || sampler.history.tokens.len() == self.begun as usize;
-        (is_newest && has_history && self.begun < self.open.limit).then(|| Box::new(sampler.clone()))
+    /// A job from `start` is worth sampling only if it has the session's newest position.
+    fn sampler(&self, start: u32) -> Option<Box<Sampler>> {
+        let (sampler, end) = (self.spec.sampler.as_ref().filter(|_| self.ring.is_some())?, self.inputs.end());
+        let is_newest = start < end && end <= self.begun && end >= self.spec.demand.length;
+        let has_history = !sampler.sampling.needs_history() || sampler.history.tokens.len() == end as usize;
+        (is_newest && has_history && end < self.open.limit).then(|| Box::new(sampler.clone()))
     }
 
-    /// Takes a job's outputs, and sends its token round the ring.
+    /// Takes a job's outputs, and sends its last true token round the ring.
     pub fn finish(&mut self, now: Time, out: &mut Out, job: &Job) {
         self.spent.compute_ms += to_ms(now - std::mem::replace(&mut self.since, now));
         let width = job.values.len() / job.positions as usize;
-        for (position, row) in (job.start..).zip(job.values.chunks(width)) {
-            if position >= self.outputs.base() {
-                self.outputs.push(self.inputs.prefix_at(position), row);
+        let end = self.wake.doomed.take().unwrap_or(self.begun);
+        let tapped = self.tapped.iter_mut().map(|log| (log, &job.tapped));
+        for (log, values) in tapped.chain([(&mut self.outputs, &job.values)]) {
+            let base = log.base();
+            for (position, row) in (job.start..end).zip(values.chunks(width)).filter(|it| it.0 >= base) {
+                match self.inputs.prefix_at(position) {
+                    prefix if position < self.inputs.end() => log.push(prefix, row),
+                    prefix => log.push_draft(prefix, row),
+                }
             }
         }
-        if let Some(log) = &mut self.tapped {
-            for (position, row) in (job.start..).zip(job.tapped.chunks(width)) {
-                log.push(self.inputs.prefix_at(position), row);
-            }
-        }
-        (self.computed, self.stepped) = (self.computed + job.positions, now);
-        if let Some(token) = job.token {
+        (self.begun, self.computed, self.stepped) = (end, end, now);
+        if let Some(token) = self.judge_job(job) {
             self.forward(now, out, token);
         }
         self.inputs.forget_before(self.computed);
@@ -282,6 +302,6 @@ impl Replica {
 
     /// The length of a session that it would be keeping up with.
     fn caught_up(&self) -> u32 {
-        if self.is_cold { self.inputs.end() + BACKGROUND_ROWS } else { self.computed }
+        if self.is_cold { self.inputs.end() + BACKGROUND_ROWS } else { self.settled() }
     }
 }

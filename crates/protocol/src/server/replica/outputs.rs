@@ -75,7 +75,7 @@ impl Replica {
         {
             self.add_reader(now, key, subscribe.subscription, is_tap);
             let Some(reader) = self.readers.iter().find(|reader| reader.key == key) else { return };
-            next = reader.feed.next;
+            next = reader.feed.committed(reader.log(&self.outputs, &self.tapped));
         } else if subscribe.boundary == 0 {
             let latest = self.ring.take().and_then(|ring| ring.latest);
             self.ring.insert(Ring { first: key, serial, latest }).send_latest(now, out);
@@ -87,7 +87,7 @@ impl Replica {
     }
 
     /// Sends the token that it has just picked to the first hop.
-    pub(super) fn forward(&mut self, now: Time, out: &mut Out, token: u32) {
+    pub(super) fn forward(&mut self, now: Time, out: &mut Out, token: Rows) {
         // Once the client is back, every row that the ring had run ahead would stand before some other session's next token.
         let is_unread = |it: &Reader| {
             it.key.0 == self.client && !self.outputs.step().covers(it.feed.backlog(&self.outputs))
@@ -95,14 +95,18 @@ impl Replica {
         let is_cut_off =
             out.outbox.backpressured.contains(&self.client) && self.readers.iter().any(is_unread);
         if let Some(ring) = self.ring.as_mut().filter(|_| !is_cut_off) {
-            ring.latest = Some(Rows::token(self.computed, self.inputs.prefix_at(self.computed - 1), token));
+            ring.latest = Some(token);
             ring.send_latest(now, out);
-            if let Some(Sampler { history, .. }) =
-                self.spec.sampler.as_mut().filter(|it| it.sampling.needs_history())
-                && history.tokens.len() == self.computed as usize
-            {
-                history.tokens.push(token);
-            }
+        }
+    }
+
+    /// Adds the token that it has picked for `position` to those that its penalties count.
+    pub(super) fn remember(&mut self, position: u32, token: u32) {
+        if let Some(Sampler { history, .. }) =
+            self.spec.sampler.as_mut().filter(|it| it.sampling.needs_history())
+            && history.tokens.len() == position as usize
+        {
+            history.tokens.push(token);
         }
     }
 
@@ -132,7 +136,8 @@ impl Replica {
         }
         // The client waits for the first row alone, and suspects a peer from which nothing comes.
         let feed = Feed::new(subscription);
-        let feed = if key.0 == self.client { feed.starting_slowly() } else { feed };
+        let mut feed = if key.0 == self.client { feed.starting_slowly() } else { feed };
+        feed.takes_drafts = key.0 != self.client || self.is_last;
         self.readers.push(Reader { key, feed, is_tap, expires: now + LEASE, queued: None });
     }
 
@@ -160,10 +165,16 @@ impl Replica {
     /// Sends rows to the reader at `index`.
     pub fn send(&mut self, now: Time, out: &mut Out, index: usize, rows: Rows) {
         let Reader { key: (node, id), feed: Feed { serial, .. }, .. } = self.readers[index];
-        self.rows_sent += u64::from(rows.count());
-        self.rations.on_sent(node, rows.count());
+        // Drafts have their own bound.
+        let committed = rows.committed_end().saturating_sub(rows.start);
+        self.rows_sent += u64::from(committed);
+        self.rations.on_sent(node, committed);
         let wait_ms = to_ms(out.outbox.free_at() - now) + out.outbox.send_ms(out.outbox.position_bytes);
-        let spent = Spent { link_ms: self.spent.link_ms + wait_ms, ..self.spent };
+        let spent = Spent {
+            link_ms: self.spent.link_ms + wait_ms,
+            price_ms: self.spent.price_ms + out.price.of(self.open.span),
+            ..self.spent
+        };
         let message = if node == self.client {
             self.most_copied = self.most_copied.max(rows.end());
             let latest = self.ring.as_ref().and_then(|ring| ring.latest.as_ref());

@@ -1,0 +1,114 @@
+//! Which guesses a session sends down its chains: those that are likely to save more than they cost everybody else.
+
+use super::guesses::Guesses;
+use super::stream::{Phase, Stream};
+use crate::activation_log::ActivationLog;
+use crate::client::shared::Shared;
+use crate::drafts::Credit;
+use crate::time::to_ms;
+use crate::{Draft, MOST_DRAFTS, Request, SessionEvent, Time};
+
+pub(crate) fn knob(name: &'static str, default: f32) -> f32 {
+    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("KNOBS").unwrap_or_default();
+        text.split(',')
+            .filter_map(|it| it.split_once('='))
+            .map(|(k, v)| (k.to_owned(), v.parse().unwrap()))
+            .collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+
+/// A young session is taken to have had so many tokens already, at the pace of the others.
+const PRIOR_TOKENS: f32 = 100.0;
+
+pub(super) struct Drafting {
+    guesses: Guesses,
+    credit: Credit,
+    asked: Time,
+    /// The tokens and the rows of the trip under way, so far.
+    trip: (u32, u32),
+    /// The newest token had gone down the chain as a draft, so the wait for the next is no whole trip.
+    pub is_ahead: bool,
+    /// What the session bids for a ms less, as a multiple of what the others do.
+    bid: f32,
+}
+
+impl Drafting {
+    pub fn new(now: Time, request: &Request) -> Option<Box<Drafting>> {
+        (request.is_drafted && request.tap.is_none()).then(|| {
+            Box::new(Drafting {
+                guesses: Guesses::new(request.prompt.len() as u32),
+                credit: Credit::OWN,
+                asked: now,
+                trip: (0, 0),
+                is_ahead: false,
+                bid: 1.0,
+            })
+        })
+    }
+
+    /// Takes the drafter's answer. One that is no token of the model, or has no confidence, is a guess that is never sent.
+    pub fn on_answer(&mut self, shared: &Shared, tokens: &ActivationLog, draft: Option<Draft>) {
+        let is_valid = |it: &Draft| it.token < shared.config.model.vocabulary && it.confidence >= 0.0;
+        let checked =
+            |it: Draft| Draft { confidence: if is_valid(&it) { it.confidence.min(1.0) } else { 0.0 }, ..it };
+        self.guesses.on_answer(tokens, draft.map(checked));
+    }
+
+    /// Takes the `token` that is about to be delivered, and says what its trip has come to if it is that one's last.
+    pub fn on_token(&mut self, tokens: &ActivationLog, token: u32, is_last: bool) -> Option<SessionEvent> {
+        let (position, drafts) = (tokens.end(), tokens.tip() - tokens.end());
+        self.guesses.on_token(position, token);
+        self.is_ahead = !is_last && drafts > 0 && tokens.token_at(position) == token;
+        let wrong = if self.is_ahead { 0 } else { drafts };
+        self.credit.settle(1, wrong);
+        self.trip = (self.trip.0 + 1, self.trip.1 + 1 + wrong);
+        let (tokens, rows) = (!self.is_ahead).then(|| std::mem::take(&mut self.trip))?;
+        Some(SessionEvent::Trip { tokens, rows })
+    }
+
+    /// Sets its bid, and returns how many tokens it gets in the time of a trip. Without bids, easy texts would take all the room.
+    pub fn review(&mut self, now: Time, shared: &Shared, stream: &Stream) -> f32 {
+        let (trip_ms, typical_ms) = (stream.pace.mean_ms(), shared.cost_model.typical_token_ms());
+        let prior = knob("prior", PRIOR_TOKENS);
+        let so_far_ms = to_ms(now - self.asked) + prior * typical_ms.unwrap_or(trip_ms);
+        let token_ms = so_far_ms / (stream.delivered() as f32 + prior);
+        self.bid = typical_ms.map_or(1.0, |it| {
+            (token_ms / it).powi(knob("fair", 8.0) as i32).clamp(1.0 / knob("lo", 16.0), knob("hi", 16.0))
+        });
+        (trip_ms / token_ms).clamp(1.0, (1 + MOST_DRAFTS) as f32)
+    }
+
+    /// Adds the guesses that are worth `price_ms` to the session's tokens, and orders the next. With no price, nothing is sent.
+    pub fn advance(&mut self, shared: &mut Shared, stream: &mut Stream, price_ms: Option<f32>, window: u32) {
+        let is_wanted = match (stream.phase, price_ms) {
+            // The drafter reads the prompt while the chain does.
+            (Phase::Prefilling, _) => self.guesses.len() == 0,
+            (Phase::Decoding, Some(price_ms)) => {
+                let price_ms = price_ms.min(knob("cap", 110.0));
+                let least = (knob("price", 2.0) * price_ms / (self.bid * stream.pace.mean_ms()))
+                    .max(knob("least", 0.12));
+                let most = (knob("depth", 15.0) as u32).min(window).min(self.credit.rows());
+                self.extend(&mut stream.tokens, least, most)
+            }
+            _ => false,
+        };
+        if is_wanted {
+            shared.draft_orders.extend(self.guesses.order(stream.id, &stream.tokens));
+        }
+    }
+
+    /// Makes drafts of up to `most` guesses that have the `least` chance. True if one more guess might have that too.
+    fn extend(&self, tokens: &mut ActivationLog, least: f32, most: u32) -> bool {
+        let end = tokens.limit().min(tokens.end() + most);
+        let mut last = 1.0;
+        for (position, (token, chance)) in (tokens.end()..end).zip(self.guesses.chances()) {
+            if position == tokens.tip() && chance >= least {
+                tokens.push_draft(0, &[token as f32]);
+            }
+            last = chance;
+        }
+        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() * knob("hope", 0.8) >= least
+    }
+}

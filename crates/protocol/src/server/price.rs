@@ -1,0 +1,96 @@
+//! What a peer asks for a draft: how much one more row would add to all the waits on it.
+//!
+//! A row lengthens its batch, which the steps in it ride and the next ones wait for, and then takes its turn on the uplink. Both cost
+//! the more, the less time is left. A client adds up its hops' prices, and sends a draft only if it is likely to save more.
+
+use std::time::Duration;
+
+use super::Server;
+use super::load::BusyShare;
+use crate::time::to_ms;
+use crate::{Class, Span, Time};
+
+/// No draft is worth this. It is the price of a peer that has nothing to spare.
+pub(crate) const NOT_FOR_SALE_MS: f32 = 1e6;
+/// A step waits for half a batch, and then rides a whole one.
+const BATCHES_PER_STEP: f32 = 1.5;
+/// A waiting repair counts as so many steps, and a prefill as so many: each holds a whole session up for all of its rows.
+const WEIGHTS: [(Class, f32); 2] = [(Class::Repair, 80.0), (Class::Prefill, 8.0)];
+
+/// The price of one row, in ms.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Price {
+    per_block: f32,
+    to_send: f32,
+}
+
+impl Price {
+    /// For a row that passes these blocks, and leaves.
+    pub fn of(self, span: Span) -> f32 {
+        self.per_block * f32::from(span.len()) + self.to_send
+    }
+}
+
+/// What a peer measures to set its price.
+pub(super) struct Market {
+    /// The swarm is full as a whole, so all that is spare here is wanted for repairs.
+    pub is_swarm_full: bool,
+    /// The time that it spends on the rows of steps, and on those of them that are drafts.
+    rows: BusyShare,
+    drafts: BusyShare,
+}
+
+impl Market {
+    pub fn new(now: Time) -> Market {
+        Market { is_swarm_full: false, rows: BusyShare::new(now), drafts: BusyShare::new(now) }
+    }
+}
+
+/// How long the rows of steps have taken in all, beyond their batches' fixed cost.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RowTime {
+    pub all: Duration,
+    pub drafts: Duration,
+}
+
+impl Server {
+    /// See [`Load::token_ms`](crate::Load::token_ms).
+    pub(super) fn mean_token_ms(&self) -> f32 {
+        let running = self
+            .table
+            .live
+            .values()
+            .filter(|it| it.class() != Class::Background && it.spec.demand.has_tokens());
+        // Rates, so that no one session that claims to crawl can move it far.
+        let (count, rate) = running.fold((0.0, 0.0), |(count, rate), it| {
+            (count + 1.0, rate + 1.0 / it.spec.demand.token_ms().max(1.0))
+        });
+        if count > 0.0 { count / rate } else { 0.0 }
+    }
+
+    /// Sets the price from the load that has just been measured.
+    pub(super) fn set_price(&mut self, now: Time) {
+        let rows_share = self.market.rows.update(now, self.batcher.row_time.all);
+        self.load.draft_share = self.market.drafts.update(now, self.batcher.row_time.drafts);
+        if self.market.is_swarm_full
+            || self.admission.has_starving()
+            || self.lag.is_busy()
+            || self.is_saturated()
+        {
+            self.out.price = Price { per_block: 0.0, to_send: NOT_FOR_SALE_MS };
+            return;
+        }
+        let (cost, others) = (self.load.cost, f32::from(self.steady.decoding_sessions.saturating_sub(1)));
+        let time_left = (1.0 - rows_share - self.load.bulk_share).max(0.02);
+        let batch_ms = f32::from(self.span.len()) * cost.step_ms / time_left;
+        let riders = self.steady.decoding_steps_per_ms * batch_ms * others / (others + 1.0);
+        let bulk: f32 =
+            WEIGHTS.iter().map(|&(class, weight)| weight * self.batcher.waiting(class) as f32).sum();
+        let delayed = (BATCHES_PER_STEP * riders).min(others) / time_left + bulk;
+        let link_left = (1.0 - self.load.uplink_share).max(0.02);
+        let on_link = (1.0 - link_left) * (1.0 / link_left + riders / 2.0);
+        let to_send = self.out.row_ms() * (1.0 + on_link.min(others) / link_left);
+        let _ = to_ms;
+        self.out.price = Price { per_block: cost.position_ms * (1.0 + delayed), to_send };
+    }
+}
