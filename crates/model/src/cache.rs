@@ -63,10 +63,18 @@ impl Cache {
         }
     }
 
-    /// Forgets all from position `positions` on, as if it had never come.
+    /// Forgets all from position `positions` on, as if it had never come. It computes and copies nothing, and leaves
+    /// every clone as it was.
+    ///
+    /// Keys and values can be cut anywhere, under a sliding window too. A block that keeps a running state instead, as
+    /// `hashed` does, must be able to return to two kinds of position, and callers ask for no others:
+    ///
+    /// - a multiple of [`PAGE_POSITIONS`](crate::PAGE_POSITIONS), to reuse a prefix;
+    /// - one at most [`ROLLBACK_POSITIONS`](crate::ROLLBACK_POSITIONS) before the furthest that the cache has reached, to
+    ///   take drafts back. After a cut that went further, the count begins anew, and what lies before that cut is out of reach.
     ///
     /// # Panics
-    /// May, if it holds more than that and `positions` is no multiple of [`PAGE_POSITIONS`](crate::PAGE_POSITIONS).
+    /// May, for any other position that it holds.
     #[inline]
     pub fn truncate(&mut self, positions: u32) {
         if self.positions() > positions {

@@ -1,7 +1,7 @@
 //! `hashed:N`: a running hash in place of attention. It costs nanoseconds, yet like a real model it
 //! betrays any position that was skipped, repeated, reordered or altered, and any block left out.
 
-use crate::{NotFinite, PAGE_POSITIONS, Sampling, random};
+use crate::{NotFinite, PAGE_POSITIONS, ROLLBACK_POSITIONS, Sampling, random};
 
 pub const WIDTH: usize = 4;
 pub const VOCABULARY: u32 = 256;
@@ -13,20 +13,34 @@ pub const CONTEXT: u32 = 1 << 20;
 pub struct RunningHash {
     hash: u64,
     pub positions: u32,
-    /// The hash before each page, to which the cache can be cut back.
+    /// The hash before each page. The cache can be cut back to these and to the recent ones: a hash for every position
+    /// would take a simulation gigabytes.
     page_starts: Vec<u64>,
+    /// A ring with the hash before each position from `recent_from` on.
+    recent: Box<[u64; ROLLBACK_POSITIONS as usize]>,
+    recent_from: u32,
 }
 
 impl RunningHash {
     pub fn new(block: u16) -> Self {
-        Self { hash: random::bits(1, block.into()), positions: 0, page_starts: Vec::new() }
+        let hash = random::bits(1, block.into());
+        Self { hash, positions: 0, page_starts: Vec::new(), recent: Box::default(), recent_from: 0 }
     }
 
+    /// `positions` is fewer than it holds.
     pub fn truncate(&mut self, positions: u32) {
-        assert!(positions.is_multiple_of(PAGE_POSITIONS), "a hashed cache is cut back to whole pages");
-        let pages = (positions / PAGE_POSITIONS) as usize;
-        (self.hash, self.positions) = (self.page_starts[pages], positions);
-        self.page_starts.truncate(pages);
+        if positions >= self.recent_from {
+            self.hash = self.recent[(positions % ROLLBACK_POSITIONS) as usize];
+        } else {
+            assert!(
+                positions.is_multiple_of(PAGE_POSITIONS),
+                "a hashed cache is cut far back only to whole pages"
+            );
+            (self.hash, self.recent_from) =
+                (self.page_starts[(positions / PAGE_POSITIONS) as usize], positions);
+        }
+        self.positions = positions;
+        self.page_starts.truncate(positions.div_ceil(PAGE_POSITIONS) as usize);
     }
 
     /// Absorbs each row, and replaces it with the hash so far. One that is not finite stays so, as in a real model.
@@ -37,12 +51,14 @@ impl RunningHash {
             if self.positions.is_multiple_of(PAGE_POSITIONS) {
                 self.page_starts.push(self.hash);
             }
+            self.recent[(self.positions % ROLLBACK_POSITIONS) as usize] = self.hash;
             self.positions += 1;
             self.hash = absorb(self.hash, *row);
             if NotFinite::check(row).is_ok() {
                 *row = spread(self.hash);
             }
         }
+        self.recent_from = self.recent_from.max(self.positions.saturating_sub(ROLLBACK_POSITIONS));
     }
 }
 

@@ -76,7 +76,7 @@ pub use info::ModelInfo;
 pub use known_answer::question;
 pub use model::Model;
 pub use needs::{Footprint, Speed};
-pub use page::PAGE_POSITIONS;
+pub use page::{PAGE_POSITIONS, ROLLBACK_POSITIONS};
 pub use part::Part;
 pub use readout::{Logprobs, Pooler, Pooling};
 pub use reference::{Generated, Reference};

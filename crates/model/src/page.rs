@@ -6,6 +6,9 @@ use std::sync::Arc;
 /// Any model's KV cache can be cut back to a multiple of this many positions.
 pub const PAGE_POSITIONS: u32 = 64;
 
+/// Any model's KV cache can be cut back by this many positions. See [`Cache::truncate`](crate::Cache::truncate).
+pub const ROLLBACK_POSITIONS: u32 = 32;
+
 /// One block's KV cache for one session. A clone shares its pages, so a device copies a shared page before it writes there.
 #[derive(Clone, Debug, Default)]
 pub struct DeviceCache {

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{embed, forward, open, step};
-use relay_model::{Digest, Kernels, Lane, Model, Reference, Sampling};
+use relay_model::{Digest, Kernels, Lane, Model, ROLLBACK_POSITIONS, Reference, Sampling};
 use std::{sync::Arc, thread};
 
 const MODELS: [&str; 2] = ["seeded:1", "hashed:1"];
@@ -44,7 +44,7 @@ fn a_cache_that_is_cut_back_keeps_no_trace_of_what_it_held() {
         let (block, width) = (model.load_block(0).unwrap(), model.info().width);
         let inputs = embed(&model, &tokens(0, 200));
         let whole = digest(&forward(&model, inputs.clone()));
-        // The hashed model keeps only enough to be cut back to whole pages.
+        // The hashed model goes this far back only to whole pages.
         let is_possible = |kept: &usize| !name.starts_with("hashed") || kept.is_multiple_of(64);
         for kept in [0, 1, 63, 64, 65, 128, 199].into_iter().filter(is_possible) {
             let (mut cache, mut rows) = (block.new_cache(), inputs.clone());
@@ -55,6 +55,35 @@ fn a_cache_that_is_cut_back_keeps_no_trace_of_what_it_held() {
             step(&block, &mut cache, after);
             assert_eq!(digest(&rows), whole, "{name} cut to {kept}");
         }
+    }
+}
+
+#[test]
+fn drafts_are_taken_back_at_any_position_and_a_parent_is_left_whole() {
+    for name in MODELS {
+        let model = open(name, Kernels::best());
+        let (block, width) = (model.load_block(0).unwrap(), model.info().width);
+        let inputs = embed(&model, &tokens(0, 200));
+        let whole = forward(&model, inputs.clone());
+        let mut parent = block.new_cache();
+        step(&block, &mut parent, &mut inputs[..190 * width].to_vec());
+        for first in [0, 64, 158, 189] {
+            let mut cache = parent.clone();
+            cache.truncate(first);
+            for position in first..200 {
+                let drafts = [ROLLBACK_POSITIONS, 1, 7][position as usize % 3];
+                step(&block, &mut cache, &mut embed(&model, &tokens(position, drafts)));
+                cache.truncate(position + drafts / 2);
+                cache.truncate(position);
+                let at = position as usize * width..(position as usize + 1) * width;
+                let mut row = inputs[at.clone()].to_vec();
+                step(&block, &mut cache, &mut row);
+                assert_eq!(digest(&row), digest(&whole[at]), "{name} at {position}, from {first}");
+            }
+        }
+        let mut rest = inputs[190 * width..].to_vec();
+        step(&block, &mut parent, &mut rest);
+        assert_eq!(digest(&rest), digest(&whole[190 * width..]), "{name}'s parent");
     }
 }
 

@@ -370,6 +370,27 @@ fn a_long_prompt_is_exact_across_passes_and_beyond_its_window() {
 }
 
 #[test]
+fn drafts_are_taken_back_within_a_page_that_a_parent_shares() {
+    for window in [None, Some(5)] {
+        let attention = AttentionConfig { window, ..attention(2, 1, 16) };
+        let pair = Pair::new(&shape(32, attention, FeedForwardConfig::Dense(32), &[Format::Q8_0]));
+        let mut parent = pair.session();
+        pair.pass(&mut [&mut parent], &[70]);
+        let mut child = parent.clone();
+        for kept in [66, 61, 64, 63] {
+            pair.pass_rows(&mut [&mut child], vec![[1e30, f32::NAN].map(|value| [value; 32]).concat()]);
+            child.0.truncate(kept);
+            child.1.truncate(kept);
+            pair.pass(&mut [&mut child, &mut parent], &[5, 1]);
+        }
+        let mut twin = parent.clone();
+        twin.0.truncate(67);
+        twin.1.truncate(67);
+        pair.pass(&mut [&mut twin, &mut parent], &[2, 1]);
+    }
+}
+
+#[test]
 fn forks_share_pages_until_they_write_and_freed_pages_serve_again() {
     let pair = Pair::new(&shape(32, attention(2, 1, 16), FeedForwardConfig::Dense(32), &[Format::Q8_0]));
     let pages = || pair.engine.pool.pages_in_use();

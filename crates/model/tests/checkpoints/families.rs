@@ -113,6 +113,25 @@ fn no_family_s_bits_depend_on_the_batch_the_chunks_the_threads_or_the_cpu() {
 }
 
 #[test]
+fn every_family_takes_drafts_back_without_a_trace() {
+    for case in cases() {
+        let model = case.open(Kernels::best());
+        let (mut rows, width) = (embed(&model, &case.tokens), model.info().width);
+        let (straight, drafts) = (forward(&model, rows.clone()), embed(&model, &case.tokens[3..35]));
+        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+            let mut cache = block.new_cache();
+            for rows in rows.chunks_mut(21 * width) {
+                let committed = cache.positions();
+                step(&block, &mut cache, &mut drafts.clone());
+                cache.truncate(committed);
+                step(&block, &mut cache, rows);
+            }
+        }
+        assert!(bits(&rows) == bits(&straight), "{:?}", case.path);
+    }
+}
+
+#[test]
 fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
     let dir = tempfile::tempdir().unwrap();
     let [first, second] = [1, 2].map(|number| format!("model-0000{number}-of-00002.gguf"));
