@@ -56,7 +56,12 @@ impl Drafter {
     }
 
     /// Its answer, and how long that takes. There is none for a session that has ended.
-    pub fn guess(&mut self, drafts: &Drafts, model: &Reference, order: &DraftOrder) -> Option<(Option<Draft>, Nanos)> {
+    pub fn guess(
+        &mut self,
+        drafts: &Drafts,
+        model: &Reference,
+        order: &DraftOrder,
+    ) -> Option<(Option<Draft>, Nanos)> {
         let text = self.sessions.get_mut(&order.session)?;
         let Request { prompt, sampling, max_tokens, .. } = &text.request;
         if text.truth.is_empty() {
@@ -82,7 +87,8 @@ impl Text {
     }
 
     fn guess(&self, guesser: Guesser) -> Option<Draft> {
-        let (key, index) = (Key(self.request.sampling.seed), self.length as usize - self.request.prompt.len());
+        let (key, index) =
+            (Key(self.request.sampling.seed), self.length as usize - self.request.prompt.len());
         let answer = &RECORD[(key.child("answer", 0).0 % RECORD.len() as u64) as usize];
         let (is_hit, confidence) = match guesser {
             Guesser::Recorded => answer[index % answer.len()],
@@ -120,7 +126,8 @@ mod tests {
         let model = Reference::new(Arc::new(Model::open(&ModelSpec::Hashed(4)).unwrap())).unwrap();
         let drafts = Drafts { draft_ms: 20.0, prompt_ms: 2.0, guesser: Guesser::Right };
         let request = Request::new(vec![1; 10], 5, Sampling::new(1, 0.8));
-        let (truth, mut drafter) = (model.run(&request.prompt, &request.sampling, 5).tokens, Drafter::default());
+        let (truth, mut drafter) =
+            (model.run(&request.prompt, &request.sampling, 5).tokens, Drafter::default());
         let guess = |drafter: &mut Drafter, id, from, tokens: &[u32]| {
             let order = DraftOrder { session: SessionId(id), from, tokens: tokens.to_vec() };
             let (draft, time) = drafter.guess(&drafts, &model, &order).unwrap();

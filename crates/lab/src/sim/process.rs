@@ -9,8 +9,8 @@ use relay_net::KeepWarm;
 use relay_protocol::{Client, Computed, Draft, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 
-use super::drafter::Drafter;
 use super::dht::{Dht, Packet, Wave};
+use super::drafter::Drafter;
 use super::identity::Identity;
 use super::network::Arrival;
 use crate::link::{Nanos, Resource};

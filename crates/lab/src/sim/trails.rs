@@ -69,9 +69,12 @@ impl Footstep {
                 let source = spec.source.as_ref().filter(|it| Identity::of(&it.contact.id).node == to)?;
                 Some(Footstep::Paired { reader: spec.id, serial: spec.serial, source: source.id })
             }
-            Message::Status(ref it) => {
-                Some(Footstep::Held { reader: it.id, from, serial: it.serial, end: it.received.saturating_add(it.drafted.into()) })
-            }
+            Message::Status(ref it) => Some(Footstep::Held {
+                reader: it.id,
+                from,
+                serial: it.serial,
+                end: it.received.saturating_add(it.drafted.into()),
+            }),
             Message::Outputs { from: source, ref rows, .. } if rows.count() > 0 => {
                 Some(Footstep::Copied { source, from, positions: rows.start..rows.end() })
             }

@@ -4,6 +4,7 @@ mod admission;
 mod charges;
 mod cuts;
 mod detours;
+mod drafts;
 mod hostile;
 mod known_issues;
 mod liars;

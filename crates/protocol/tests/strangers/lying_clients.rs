@@ -130,6 +130,7 @@ impl LyingClient<'_> {
             pace_ms: *[0.0, 1.0, 333.0, 1e9].choose(rng).unwrap(),
             rank: *[0, rng.random(), u64::MAX].choose(rng).unwrap(),
             max_queue_ms: *[0.0, 1e9].choose(rng).unwrap(),
+            tokens_per_trip: 1.0,
             owed_rows: *[0, length].choose(rng).unwrap(),
         }
     }
