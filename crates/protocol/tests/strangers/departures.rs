@@ -25,14 +25,17 @@ struct World {
     /// Whether the other hop of the route is lost at the same moment, so that standbys and saved inputs come into play.
     loses_both: bool,
     has_standbys: bool,
+    /// Whether its last row is a draft.
+    drafts: bool,
 }
 
 fn worlds() -> impl Iterator<Item = World> {
-    (0..16).map(|bits| World {
+    (0..32).map(|bits| World {
         span: if bits & 1 == 0 { FRONT } else { BACK },
         has_ring: bits & 2 == 0,
         loses_both: bits & 4 == 0,
         has_standbys: bits & 8 == 0,
+        drafts: bits & 16 != 0,
     })
 }
 
@@ -69,13 +72,13 @@ impl Ledger {
     }
 
     /// For each reader, all rows up to and including [`LAST`], which is off by `error`.
-    fn last_words(&self, boundary: u16, error: f32) -> Vec<Envelope> {
+    fn last_words(&self, boundary: u16, error: f32, drafts: bool) -> Vec<Envelope> {
         let mut all = Rows {
             start: self.rows[0].0,
             prefixes: Default::default(),
             values: Floats::new(),
             hash: 0,
-            drafts: 0,
+            drafts: drafts.into(),
         };
         all.hash = chain(MODEL.info().id, boundary.into(), &[]);
         for (position, prefix, mut row) in self.rows.iter().filter(|it| it.0 <= LAST).cloned() {
@@ -126,7 +129,10 @@ fn outlives_last_words(world: World, error: f32, mut is_lost: impl FnMut(&Envelo
             Seen::Event(SessionEvent::Route(hops)) => {
                 route = hops.into_iter().map(|hop| hop.0).collect();
                 if !route.contains(&LIAR) && !std::mem::replace(&mut has_spoken, true) {
-                    ledger.last_words(world.span.end, error).into_iter().for_each(|it| swarm.deliver(it));
+                    ledger
+                        .last_words(world.span.end, error, world.drafts)
+                        .into_iter()
+                        .for_each(|it| swarm.deliver(it));
                 }
             }
             Seen::Event(SessionEvent::Token { id, .. }) => {
@@ -180,7 +186,7 @@ fn an_output_that_the_last_hop_has_planted_is_not_sampled_once_it_has_left() {
             Seen::Message(envelope) if is_gone && [envelope.from, envelope.to].contains(&LIAR) => {}
             Seen::Message(envelope) if envelope.from == LIAR && !ledger.note(&envelope) => {
                 swarm.client.hold(swarm.now, session, true);
-                ledger.last_words(whole.end, 1.0).into_iter().for_each(|it| swarm.deliver(it));
+                ledger.last_words(whole.end, 1.0, false).into_iter().for_each(|it| swarm.deliver(it));
                 swarm.client.handle(swarm.now, Input::Lost(LIAR));
                 is_gone = true;
             }

@@ -73,7 +73,7 @@ impl Rig {
 
     pub fn status(&mut self, name: u8, serial: u32, rows: u32, queue_ms: u32) -> Status {
         Status {
-drafted: 0,
+            drafted: 0,
             id: self.replica(name).id,
             serial,
             received: rows,
