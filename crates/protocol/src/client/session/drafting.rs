@@ -86,9 +86,9 @@ impl Drafting {
             // The drafter reads the prompt while the chain does.
             (Phase::Prefilling, _) => self.guesses.len() == 0,
             (Phase::Decoding, Some(price_ms)) => {
-                let price_ms = price_ms.min(knob("cap", 110.0));
-                let least = (knob("price", 2.0) * price_ms / (self.bid * stream.pace.mean_ms()))
-                    .max(knob("least", 0.12));
+                let price_ms = knob("price", 1.0) * price_ms.min(knob("cap", 1e9));
+                let share = price_ms / (price_ms + self.bid * stream.pace.mean_ms());
+                let least = ((1.0 + knob("kappa", 0.1)) * share).max(knob("least", 0.12));
                 let most = (knob("depth", 15.0) as u32).min(window).min(self.credit.rows());
                 self.extend(&mut stream.tokens, least, most)
             }
