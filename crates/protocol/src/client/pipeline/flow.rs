@@ -81,14 +81,18 @@ impl Flow {
             return Arrival::Other;
         };
         match log.accept(rows) {
-            Ok(()) => {
+            Ok(_) => {
                 let most = progress.length() + progress.window;
-                if log.end() > most {
+                if log.tip() > most {
                     log.truncate(most);
                 }
                 if !is_last {
+                    if log.tip() > log.end() {
+                        log.truncate(log.end());
+                    }
                     return Arrival::Other;
                 }
+                self.commit(progress);
                 self.ring.on_output(is_forwarded);
                 Arrival::Last
             }
@@ -96,7 +100,7 @@ impl Flow {
                 from.copy_serial += 1;
                 Arrival::Gap
             }
-            Err(Rejected::Gap) => Arrival::Other,
+            Err(Rejected::Gap | Rejected::Stale) => Arrival::Other,
             Err(Rejected::Mismatch) if is_last && NotFinite::check(&rows.values).is_err() => {
                 Arrival::Disputed(Dispute::ReplayedNan(from.span.end))
             }
@@ -111,7 +115,7 @@ impl Flow {
 
     /// Whether the output which the next token will be picked from follows from other tokens than the session's.
     pub fn has_strayed(&self, progress: &Progress<'_>) -> bool {
-        let awaited = progress.length() - 1;
+        let awaited = progress.awaited();
         self.outputs.end() > awaited && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
     }
 
@@ -169,7 +173,9 @@ impl Flow {
         if replicas.route.is_empty() || !progress.may_start {
             return None;
         }
-        let is_eager = is_overdue || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
+        let has_drafts = progress.tokens.tip() > progress.length();
+        let is_eager =
+            is_overdue || has_drafts || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
         let mut wake = None;
         let fed = replicas.iter().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part());
         let fed: SmallVec<[_; 8]> =
@@ -201,9 +207,10 @@ impl Flow {
 
     // What is dropped.
 
-    /// Frees the outputs that the tokens of a session of this `length` were picked from.
-    pub fn on_token(&mut self, length: u32) {
-        self.outputs.forget_before(length - 1);
+    /// Frees the outputs that the session's tokens were picked from.
+    pub fn on_token(&mut self, progress: &Progress<'_>) {
+        self.commit(progress);
+        self.outputs.forget_before(progress.awaited());
     }
 
     /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
@@ -268,6 +275,11 @@ impl Flow {
         is_change
     }
 
+    /// The awaited output may have come as a draft, where no ring has judged it.
+    fn commit(&mut self, progress: &Progress<'_>) {
+        self.outputs.commit(progress.awaited(), progress.tokens.prefix_at(progress.awaited()));
+    }
+
     fn log_mut(&mut self, boundary: u16) -> Option<&mut ActivationLog> {
         if boundary == self.last_boundary { Some(&mut self.outputs) } else { self.saved.get_mut(boundary) }
     }
@@ -293,7 +305,7 @@ fn allowed_end(progress: &Progress<'_>, replicas: &Replicas, replica: &Replica) 
 fn saved_end_behind(source: Option<&Replica>, progress: &Progress<'_>) -> u32 {
     match source.map(|it| it.purpose) {
         Some(Purpose::Route) => u32::MAX,
-        _ => progress.first_undelivered().min(progress.length() - 1),
+        _ => progress.first_undelivered().min(progress.awaited()),
     }
 }
 

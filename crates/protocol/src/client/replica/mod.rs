@@ -21,8 +21,9 @@ use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
-use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
+use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
     Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
@@ -219,7 +220,7 @@ impl Replica {
         self.exchange.obeyed().is_some_and(|sent| {
             sent.wiring.role == Role::Active
                 && sent.wiring.class != Class::Background
-                && self.computed + DECODE_ROWS >= sent.length
+                && Step::Single.covers(sent.length.saturating_sub(self.computed))
         })
     }
 
@@ -356,7 +357,11 @@ impl Replica {
             serial: spec.serial,
             at: now,
             length: spec.demand.length,
-            fed: self.feeder.next(),
+            fed: if self.span.start == 0 {
+                self.feeder.next().min(spec.demand.length)
+            } else {
+                self.feeder.next()
+            },
         };
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
@@ -369,6 +374,15 @@ impl Replica {
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
             shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+        }
+    }
+
+    /// Tells it which drafts are among the session's `tokens`, if it may hold any. Its next status then counts them.
+    pub fn commit(&self, now: Time, shared: &mut Shared, tokens: &ActivationLog) {
+        if tokens.step() == Step::Drafted && self.is_granted() && !self.was_standby() {
+            let length = tokens.end();
+            let prefixes = [length - 2, length - 1].map(|position| tokens.prefix_at(position));
+            shared.outbox.send(now, &self.advert.contact, Message::Commit { id: self.id, length, prefixes });
         }
     }
 
@@ -489,7 +503,7 @@ impl Replica {
     ) -> Option<Time> {
         let feed = self.feeder.open(until)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
-        if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
+        if self.span.start > 0 && !log.step().covers(feed.backlog(log)) {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
