@@ -26,6 +26,9 @@ pub struct LatentConfig {
 }
 
 impl LatentConfig {
+    /// Of its two norms. DeepSeek's own code and transformers use this, whatever the model's other norms have.
+    pub const EPSILON: f32 = 1e-6;
+
     pub fn check(&self, heads: usize) -> Result<(), String> {
         let head_width = self.plain_width.saturating_add(self.rotary_width).max(self.latent_width);
         check_sizes(&[
@@ -66,6 +69,33 @@ impl LatentConfig {
         }
         tensors
     }
+
+    /// For each head: from its query's plain part into the latent's space, and from a latent to its value.
+    pub fn head_matrices(&self, heads: usize, source: &dyn Source) -> Vec<(Table, Table)> {
+        let Self { latent_width, plain_width, value_width, .. } = *self;
+        let part = |table: &Table, start: usize, count: usize| Table {
+            bytes: table.rows(start..start + count).rows.concat(),
+            ..*table
+        };
+        if self.joined {
+            let both = source.table("attn_kv_b");
+            let split = |head: usize| {
+                let start = head * (plain_width + value_width);
+                let keys = transposed(both.rows(start..start + plain_width), latent_width);
+                (keys, part(&both, start + plain_width, value_width))
+            };
+            (0..heads).into_par_iter().map(split).collect()
+        } else {
+            let [keys, values] = ["attn_k_b", "attn_v_b"].map(|stem| source.table(stem));
+            let one = |head| {
+                (
+                    part(&keys, head * latent_width, latent_width),
+                    part(&values, head * value_width, value_width),
+                )
+            };
+            (0..heads).map(one).collect()
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -84,26 +114,13 @@ pub struct Latent {
 
 impl Latent {
     pub fn load(config: &LatentConfig, heads: usize, width: usize, source: &dyn Source) -> Latent {
-        /// Of its two norms. DeepSeek's own code and transformers use this, whatever the model's other norms have.
-        const EPSILON: f32 = 1e-6;
-        let LatentConfig { latent_width, plain_width, value_width, .. } = *config;
-        let (absorb, expand) = if config.joined {
-            let both = source.table("attn_kv_b");
-            let split = |head: usize| {
-                let start = head * (plain_width + value_width);
-                let keys = transposed(both.rows(start..start + plain_width), latent_width);
-                let values = both.rows((start + plain_width..).take(value_width));
-                (source.pack(&[keys.all_rows()], plain_width), source.pack(&[values], latent_width))
-            };
-            (0..heads).into_par_iter().map(split).unzip()
-        } else {
-            let unstack = |stem, outputs: usize| {
-                let stack = source.table(stem);
-                let one = |head| source.pack(&[stack.rows((head * outputs..).take(outputs))], stack.inputs);
-                (0..heads).into_par_iter().map(one).collect()
-            };
-            (unstack("attn_k_b", latent_width), unstack("attn_v_b", value_width))
-        };
+        const EPSILON: f32 = LatentConfig::EPSILON;
+        let pack = |matrix: &Table| source.pack(&[matrix.all_rows()], matrix.inputs);
+        let (absorb, expand) = config
+            .head_matrices(heads, source)
+            .par_iter()
+            .map(|(keys, values)| (pack(keys), pack(values)))
+            .unzip();
         let bottleneck =
             || (Affine::load(source, &["attn_q_a"], width), Norm::load(source, "attn_q_a_norm", EPSILON));
         Latent {
