@@ -48,6 +48,8 @@ DEEPSEEK = {
 UNGROUPED = {"n_group": 1, "topk_group": 1, "routed_scaling_factor": 2.827}
 GLM = {**UNGROUPED, "n_routed_experts": 8, "num_experts_per_tok": 3, "moe_intermediate_size": 32, "first_k_dense_replace": 1,
        "num_nextn_predict_layers": 0}
+# Few heads would often all give a position zero, and transformers breaks such ties in no stated way.
+INDEXER = {"index_n_heads": 16, "index_head_dim": 16, "index_topk": WINDOW, "num_nextn_predict_layers": 0}
 GEMMA = {
     "sliding_window": WINDOW, "layer_types": ["sliding_attention", "full_attention"],
     "query_pre_attn_scalar": 16, "tie_word_embeddings": True,
@@ -73,6 +75,9 @@ CHECKPOINTS = {
     "kimi-k2": ("deepseek_v3", {**DEEPSEEK, **UNGROUPED,
                                 "rope_parameters": {**DEEPSEEK["rope_parameters"], "beta_fast": 1.0, "beta_slow": 1.0}}),
     "deepseek-v3-fp8": ("deepseek_v3", {**DEEPSEEK, "q_lora_rank": None}),
+    "deepseek-v3.2": ("deepseek_v32", {**DEEPSEEK, **INDEXER}),
+    "glm-5": ("glm_moe_dsa", {**DEEPSEEK, **UNGROUPED, **INDEXER, "n_routed_experts": 4, "num_experts_per_tok": 2,
+                              "rope_parameters": {"rope_type": "default", "rope_theta": 1000.0}}),
     "minimax-m2": ("minimax_m2", {**EXPERTS, "rotary_dim": 8, "scoring_func": "sigmoid"}),
     "kimi-k2.5-int4": ("deepseek_v3", {**DEEPSEEK, **UNGROUPED, "n_routed_experts": 4, "num_experts_per_tok": 2}),
     "gemma3-vision": ("gemma3_text", GEMMA),
@@ -105,6 +110,8 @@ sys.path[:0] = [sys.argv[1], sys.argv[1] + "/gguf-py"]
 import conversion.base
 conversion.base.TextModel.get_vocab_base_pre = lambda *_: "gpt-2"
 conversion.base.TextModel._set_vocab_glm = conversion.base.TextModel._set_vocab_gpt2
+import conversion.deepseek
+conversion.deepseek.DeepseekV32Model.set_vocab = conversion.base.TextModel._set_vocab_gpt2
 sys.argv[:2] = [sys.argv[1] + "/convert_hf_to_gguf.py"]
 runpy.run_path(sys.argv[0], run_name="__main__")
 """

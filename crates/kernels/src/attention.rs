@@ -139,7 +139,7 @@ fn attend<const HEADS: usize, const HALF: bool>(
 }
 
 /// The keys or the values of one page, a dimension at a time.
-struct Strips<'a, const HALF: bool> {
+pub struct Strips<'a, const HALF: bool> {
     lines: &'a [Line],
     /// As many lines that will be read later.
     upcoming: *const Line,
@@ -149,7 +149,7 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
     const LINES: usize = strip_lines(if HALF { Precision::Half } else { Precision::Full });
 
     #[inline(always)]
-    fn new<S: Simd>(simd: S, page: &'a Lines, dimensions: Range<usize>, ahead: &mut Cursor<'_>) -> Self {
+    pub fn new<S: Simd>(simd: S, page: &'a Lines, dimensions: Range<usize>, ahead: &mut Cursor<'_>) -> Self {
         let lines = &page.get()[dimensions.start * Self::LINES..dimensions.end * Self::LINES];
         Self { lines, upcoming: ahead.take(simd, lines.len()).unwrap_or(lines.as_ptr()) }
     }
@@ -166,7 +166,11 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
 
     /// The products of each head's query with these keys: one chain of fused multiply-adds each.
     #[inline(always)]
-    fn scores<S: Simd, const HEADS: usize>(&self, simd: S, queries: &[[f32; HEADS]]) -> [Strip<S>; HEADS] {
+    pub fn scores<S: Simd, const HEADS: usize>(
+        &self,
+        simd: S,
+        queries: &[[f32; HEADS]],
+    ) -> [Strip<S>; HEADS] {
         let mut scores = [[f32x16::splat(simd, 0.0); PAGE_VECTORS]; HEADS];
         // As many vectors go together as the registers hold.
         let together = if is_wide(simd) || HEADS == 1 { PAGE_VECTORS } else { 1 };

@@ -29,6 +29,7 @@ mod norm;
 mod pool;
 mod precision;
 mod read_ahead;
+mod sparse;
 mod threads;
 
 pub use attention::{Attention, AttentionScratch};

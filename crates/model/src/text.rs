@@ -54,6 +54,11 @@ pub struct TextSettings {
 }
 
 impl TextSettings {
+    /// With the `usual` chat template, if it has none of its own.
+    pub fn or_template(self, usual: Option<String>) -> TextSettings {
+        TextSettings { chat_template: self.chat_template.or(usual), ..self }
+    }
+
     /// The first chat token follows only if there is one. So other checkpoints keep the identity that they had before
     /// it was known, and their fetched weights stay good.
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -32,7 +32,7 @@ pub fn read(folder: &Folder, name: &str) -> Result<Contents, String> {
         config: family.config(&settings)?,
         draft_blocks: settings.draft_blocks(),
         end_tokens: vocabulary.end_tokens(),
-        text: vocabulary.settings()?,
+        text: vocabulary.settings()?.or_template(family.usual_template()),
         tensors,
     })
 }

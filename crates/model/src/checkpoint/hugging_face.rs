@@ -57,6 +57,7 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
         text: TextSettings {
             sampling: recommended::in_generation_config(for_sampling),
             ..hugging_face_text::read(folder, vocabulary, inner.is_some())?
+                .or_template(family.usual_template())
         },
         tensors,
     })

@@ -1,8 +1,8 @@
 //! The kind and the sizes of a block's attention.
 
 use super::geometry::Geometry;
-use super::{GroupedConfig, LatentConfig, Rope, Tensor};
-use relay_kernels::Precision;
+use super::{GroupedConfig, IndexerConfig, LatentConfig, Rope, Tensor};
+use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct AttentionConfig {
 pub enum Projection {
     Grouped(GroupedConfig),
     Latent(LatentConfig),
+    /// Latent attention, to only those positions that an indexer chooses.
+    Sparse(LatentConfig, IndexerConfig),
 }
 
 impl AttentionConfig {
@@ -31,7 +33,9 @@ impl AttentionConfig {
     pub fn new(heads: usize, projection: Projection) -> AttentionConfig {
         let head_width = match projection {
             Projection::Grouped(grouped) => grouped.head_width,
-            Projection::Latent(latent) => latent.plain_width.saturating_add(latent.rotary_width),
+            Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+                latent.plain_width.saturating_add(latent.rotary_width)
+            }
         };
         let scale = 1.0 / (head_width as f32).sqrt();
         AttentionConfig { heads, projection, scale, window: None, sinks: false, output_biased: false }
@@ -42,8 +46,16 @@ impl AttentionConfig {
         const MOST_SCALE: f32 = 65_536.0;
         let turned = match self.projection {
             Projection::Grouped(grouped) => grouped.check(self.heads).map(|()| grouped.head_width)?,
-            Projection::Latent(latent) => latent.check(self.heads).map(|()| latent.rotary_width)?,
+            Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+                latent.check(self.heads).map(|()| latent.rotary_width)?
+            }
         };
+        if let Projection::Sparse(latent, indexer) = self.projection {
+            indexer.check(&latent)?;
+            if self.window.is_some() {
+                return Err("it has both an indexer and a sliding window".into());
+            }
+        }
         if rope.width() != turned {
             return Err("its RoPE factors do not fit its heads".into());
         }
@@ -59,8 +71,11 @@ impl AttentionConfig {
     pub fn tensors(&self, width: usize) -> Vec<Tensor> {
         let mut tensors = match self.projection {
             Projection::Grouped(grouped) => grouped.tensors(self.heads, width),
-            Projection::Latent(latent) => latent.tensors(self.heads, width),
+            Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
         };
+        if let Projection::Sparse(latent, indexer) = self.projection {
+            tensors.extend(indexer.tensors(&latent, width));
+        }
         tensors.extend(self.sinks.then(|| Tensor::vector("attn_sinks", self.heads)));
         tensors.extend(Tensor::affine("attn_output", &[width, self.values_width()], self.output_biased));
         tensors
@@ -68,22 +83,31 @@ impl AttentionConfig {
 
     /// The memory that one position takes in a session's KV cache.
     pub fn position_bytes(&self, precision: Precision) -> usize {
+        self.kv_shapes(precision).map(KvShape::position_bytes).sum()
+    }
+
+    /// Of each key-value head, and then of the indexer's keys.
+    pub(super) fn kv_shapes(&self, precision: Precision) -> impl Iterator<Item = KvShape> + use<> {
         let geometry = self.geometry();
-        geometry.kv_heads * geometry.kv_shape(precision).position_bytes()
+        let of_indexer = match self.projection {
+            Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
+            Projection::Grouped(_) | Projection::Latent(_) => None,
+        };
+        std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)
     }
 
     /// Of all heads' values together.
     pub(super) fn values_width(&self) -> usize {
         match self.projection {
             Projection::Grouped(grouped) => self.heads * grouped.head_width,
-            Projection::Latent(latent) => self.heads * latent.value_width,
+            Projection::Latent(latent) | Projection::Sparse(latent, _) => self.heads * latent.value_width,
         }
     }
 
     pub(super) fn geometry(&self) -> Geometry {
         match self.projection {
             Projection::Grouped(grouped) => grouped.geometry(self.heads),
-            Projection::Latent(latent) => latent.geometry(self.heads),
+            Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.geometry(self.heads),
         }
     }
 }

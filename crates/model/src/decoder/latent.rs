@@ -137,17 +137,30 @@ impl Latent {
         }
     }
 
-    /// From `[rows][width]` to `[rows][each query head, the key][latent, rotary part]`, at the start of `buffer`.
-    pub fn project<'a>(&self, kernels: Kernels, rows: &[f32], buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
+    /// What the queries of `rows` are made from: their way through the bottleneck, if there is one.
+    pub fn narrow<'a>(&self, kernels: Kernels, rows: &'a [f32], buffer: &'a mut Vec<f32>) -> &'a [f32] {
+        match &self.bottleneck {
+            Some((narrowing, norm)) => {
+                norm.apply(kernels, narrowing.apply(kernels, rows, &mut Vec::new()), buffer)
+            }
+            None => rows,
+        }
+    }
+
+    /// From `[rows][width]`, and the same [`narrow`](Self::narrow)ed, to `[rows][each query head, the key][latent, rotary part]`,
+    /// at the start of `buffer`.
+    pub fn project<'a>(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        narrowed: &[f32],
+        buffer: &'a mut Vec<f32>,
+    ) -> &'a mut [f32] {
         let LatentConfig { latent_width, plain_width, rotary_width, .. } = self.config;
         let (heads, key_width) = (self.absorb.len(), latent_width + rotary_width);
-        let [narrow, normed, queries, keys] = &mut <[Vec<f32>; 4]>::default();
-        let inputs = match &self.bottleneck {
-            Some((narrowing, norm)) => norm.apply(kernels, narrowing.apply(kernels, rows, narrow), normed),
-            None => rows,
-        };
+        let [normed, queries, keys] = &mut <[Vec<f32>; 3]>::default();
         let queries: Vec<&[f32]> =
-            self.query.apply(kernels, inputs, queries).chunks_exact(plain_width + rotary_width).collect();
+            self.query.apply(kernels, narrowed, queries).chunks_exact(plain_width + rotary_width).collect();
         let plain_parts: Vec<&[f32]> = queries.iter().map(|query| &query[..plain_width]).collect();
         let absorbed = by_heads(kernels, &self.absorb, &plain_parts);
         let keys = self.compress.apply(kernels, rows, keys);

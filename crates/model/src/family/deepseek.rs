@@ -1,18 +1,30 @@
 //! DeepSeek-V3, R1 and Kimi K2: latent attention, a few dense blocks, and then routed experts in groups beside a shared one.
+//! DeepSeek-V3.2 and GLM-5 add an indexer, which makes that attention sparse.
 
 use super::rope::{Ramp, yarn_gain};
 use super::{Dialect, Family, Settings};
 use crate::decoder::{
-    AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, LatentConfig, LayerConfig, Pairing,
-    Projection, RouterConfig, Scoring,
+    AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, IndexerConfig, LatentConfig, LayerConfig,
+    Pairing, Projection, RouterConfig, Scoring,
 };
 
-pub const DEEPSEEK_V3: Family =
-    Family { hugging_face: &["deepseek_v3", "kimi_k2"], gguf: &["deepseek2"], configure };
+pub const DEEPSEEK_V3: Family = Family {
+    hugging_face: &["deepseek_v3", "kimi_k2"],
+    gguf: &["deepseek2"],
+    configure: |settings| configure(settings, None),
+};
 
-fn configure(settings: &Settings<'_>) -> Result<Config, String> {
+pub const DEEPSEEK_V3_2: Family = Family {
+    hugging_face: &["deepseek_v32"],
+    gguf: &["deepseek32"],
+    configure: |settings| configure(settings, Some(indexer(settings, Pairing::Halves)?)),
+};
+
+pub fn configure(settings: &Settings<'_>, indexer: Option<IndexerConfig>) -> Result<Config, String> {
     let latent = latent(settings)?;
-    let mut attention = AttentionConfig::new(settings.heads()?, Projection::Latent(latent));
+    let projection =
+        indexer.map_or(Projection::Latent(latent), |indexer| Projection::Sparse(latent, indexer));
+    let mut attention = AttentionConfig::new(settings.heads()?, projection);
     let neighbours = settings.optional("rope_interleave").unwrap_or(true);
     let pairing = if neighbours { Pairing::Neighbours } else { Pairing::Halves };
     let (groups, ramp) = published(settings)?;
@@ -28,10 +40,26 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     }
     let dense = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
     let dense_blocks = settings.count("first_k_dense_replace")?;
+    settings.expect_each("mlp_layer_types", |index| {
+        String::from(if index < dense_blocks { "dense" } else { "sparse" })
+    })?;
     let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks, groups)?);
     settings.config(rope, |index| LayerConfig {
         attention,
         feed_forward: if index < dense_blocks { dense } else { experts },
+    })
+}
+
+/// The indexer of a family in which it pairs its dimensions so.
+pub fn indexer(settings: &Settings<'_>, pairing: Pairing) -> Result<IndexerConfig, String> {
+    // transformers heeds neither for these families, and other engines both.
+    settings.expect("rope_interleave", true)?;
+    settings.expect("indexer_rope_interleave", pairing == Pairing::Neighbours)?;
+    Ok(IndexerConfig {
+        heads: settings.count("index_n_heads")?,
+        head_width: settings.count("index_head_dim")?,
+        pairing,
+        chosen: settings.count("index_topk")?,
     })
 }
 
@@ -103,7 +131,7 @@ fn scoring(settings: &Settings<'_>) -> Result<Scoring, String> {
 fn published(settings: &Settings<'_>) -> Result<(Option<(usize, usize)>, Ramp), String> {
     let experts = settings.router()?.map(|router| router.experts);
     Ok(match (experts, settings.count("hidden_size")?, settings.vocabulary) {
-        // DeepSeek-V3 and R1.
+        // DeepSeek-V3, R1 and V3.2.
         (Some(256), 7168, 129_280) => (Some((8, 4)), Ramp::USUAL),
         // Kimi K2.
         (Some(384), 7168, 163_840) if settings.dialect == Dialect::Gguf => {

@@ -21,7 +21,10 @@ pub fn of(model_type: &str) -> Value {
         "glm4_moe" => {
             json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})
         }
-        "deepseek_v3" | "kimi_k2" => json!({
+        "glm_moe_dsa" => json!({
+            "rms_norm_eps": 1e-5, "n_group": 1, "topk_group": 1, "norm_topk_prob": true, "routed_scaling_factor": 2.5,
+        }),
+        "deepseek_v3" | "deepseek_v32" | "kimi_k2" => json!({
             "rms_norm_eps": 1e-6, "n_group": 8, "topk_group": 4, "norm_topk_prob": true, "routed_scaling_factor": 2.5,
         }),
         _ => json!({"rms_norm_eps": 1e-6}),

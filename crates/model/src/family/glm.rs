@@ -1,9 +1,36 @@
 //! GLM-4.5, its Air and GLM-4.6: grouped-query attention with RoPE on half of each head, and DeepSeek-V3's experts.
+//! GLM-5 and 5.1 are DeepSeek-V3.2 in other sizes.
 
-use super::{Family, Settings, deepseek};
+use super::{Dialect, Family, Settings, deepseek};
 use crate::decoder::{Config, FeedForwardConfig, GroupedConfig, HeadNorms, LayerConfig, Pairing};
 
 pub const GLM_4_MOE: Family = Family { hugging_face: &["glm4_moe"], gguf: &["glm4moe"], configure };
+
+pub const GLM_5: Family = Family {
+    hugging_face: &["glm_moe_dsa"],
+    gguf: &["glm-dsa"],
+    configure: |settings| {
+        check_own_indexers(settings).map_err(|problem| {
+            problem + ": blocks that share an indexer, as in GLM-5.2, cannot be held by different peers"
+        })?;
+        deepseek::configure(settings, Some(deepseek::indexer(settings, Pairing::Neighbours)?))
+    },
+};
+
+/// All that passes from one block to the next is a row, and no choice of positions.
+fn check_own_indexers(settings: &Settings<'_>) -> Result<(), String> {
+    /// A GGUF file that does not list its indexers is taken for GLM-5.2's from this context on, as llama.cpp takes it.
+    const CONTEXT_OF_5_2: usize = 1 << 20;
+    if settings.dialect == Dialect::HuggingFace {
+        settings.expect_each("indexer_types", |_| "full".to_owned())?;
+        return settings.expect("index_topk_freq", 1);
+    }
+    let is_listed = settings.optional::<Vec<bool>>("indexer_types").is_some();
+    if !is_listed && settings.count("max_position_embeddings")? >= CONTEXT_OF_5_2 {
+        return Err(settings.reader.unsupported("max_position_embeddings"));
+    }
+    settings.expect_each("indexer_types", |_| true)
+}
 
 fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     // A GGUF file says these only by its tensors.

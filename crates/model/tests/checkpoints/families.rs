@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 37);
+    assert_eq!(cases.len(), 41);
     cases
 }
 
@@ -158,6 +158,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "deepseek-v3-fp8/folder",
         "glm-4.5/folder",
         "kimi-k2.5-int4/folder",
+        "glm-5/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =
