@@ -29,9 +29,11 @@ import checking
 
 FIXTURES = checking.ROOT / "crates/model/tests/fixtures/families"
 VOCABULARY, WINDOW, FP8_TILE = 48, 24, 16
-TOKENS = [(i * i + 7 * i + i // 5) % VOCABULARY for i in range(150)]
+TOKENS = [(i * i + 7 * i + i // 5) % VOCABULARY for i in range(521)]
 # The start, both sides of the window's edge, and past the KV cache's first and second page.
 POSITIONS = [0, 1, WINDOW - 1, WINDOW, 70, 149]
+# A recurrent state is folded after every 256 positions.
+PAST_FOLDS = [255, 256, 520]
 # The logits' deviation is about 1. Ours differ by the rounding of the KV cache and of activations to 16 bits.
 TOLERANCE = 0.02
 
@@ -57,6 +59,10 @@ GEMMA = {
                         "sliding_attention": {"rope_type": "default", "rope_theta": 10000.0}}}
 QWEN_VL = {"rope_parameters": {"rope_type": "default", "rope_theta": 5000.0, "mrope_section": [4, 2, 2],
                                "mrope_interleaved": True}}
+QWEN_3_5 = {
+    "layer_types": ["linear_attention", "full_attention"], "linear_num_key_heads": 2, "linear_num_value_heads": 4,
+    "linear_key_head_dim": 16, "linear_value_head_dim": 16, "max_position_embeddings": 1024,
+    "rope_parameters": {**QWEN_VL["rope_parameters"], "partial_rotary_factor": 0.5, "mrope_section": [2, 1, 1]}}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -85,6 +91,9 @@ CHECKPOINTS = {
     "qwen3-vl": ("qwen3_vl_text", QWEN_VL),
     "qwen3-vl-moe": ("qwen3_vl_moe_text", {**QWEN_VL, "num_experts": 4, "num_experts_per_tok": 2,
                                            "moe_intermediate_size": 64}),
+    "qwen3.5": ("qwen3_5_text", {**QWEN_3_5, "tie_word_embeddings": True}),
+    "qwen3.5-moe": ("qwen3_5_moe_text", {**QWEN_3_5, "num_experts": 4, "num_experts_per_tok": 2,
+                                         "moe_intermediate_size": 32, "shared_expert_intermediate_size": 32}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -98,6 +107,8 @@ WRAPPERS = {
                               "image_token_index": VOCABULARY}),
     "qwen3-vl": ("qwen3_vl", {"vision_config": QWEN_VISION}),
     "qwen3-vl-moe": ("qwen3_vl_moe", {"vision_config": QWEN_VISION}),
+    "qwen3.5": ("qwen3_5", {"vision_config": QWEN_VISION}),
+    "qwen3.5-moe": ("qwen3_5_moe", {"vision_config": QWEN_VISION}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -134,7 +145,10 @@ def make_model(name, width, **changes):
     for key, tensor in model.state_dict().items():
         steps = torch.randint(-3, 4, tensor.shape) / 2
         if "norm" in key:
-            tensor.copy_((kind != "gemma3_text") + steps / 8)
+            lacks_one = kind.startswith(("gemma3", "qwen3_5")) and "linear_attn" not in key
+            tensor.copy_((not lacks_one) + steps / 8)
+        elif "A_log" in key:  # From heads that hardly forget to heads that forget at once.
+            tensor.copy_(torch.linspace(-7, 2, len(tensor)))
         elif "correction" in key:
             tensor.copy_((torch.randn(tensor.shape) / 8).bfloat16())
         elif "bias" in key or "sinks" in key:
@@ -233,23 +247,27 @@ def to_int4(model, folder):
     rewrite(folder, {"text_config": text, "architectures": ["KimiK25ForConditionalGeneration"]}, change)
 
 
-def logits(model):
+def positions_of(name):
+    return POSITIONS + PAST_FOLDS * name.startswith("qwen3.5")
+
+
+def logits(model, positions):
     with torch.no_grad():
-        return model(torch.tensor([TOKENS])).logits[0, POSITIONS]
+        return model(torch.tensor([TOKENS[: positions[-1] + 1]])).logits[0, positions]
 
 
-def distance(relay, path, theirs):
-    lines = [json.dumps({"prompt": TOKENS[: position + 1], "max_tokens": 1, "logits": True}) for position in POSITIONS]
+def distance(relay, path, positions, theirs):
+    lines = [json.dumps({"prompt": TOKENS[: position + 1], "max_tokens": 1, "logits": True}) for position in positions]
     answers = subprocess.check_output([relay, "reference", "--model", path], input="\n".join(lines), text=True)
     return (torch.tensor([json.loads(line)["logits"] for line in answers.splitlines()]) - theirs).abs().max()
 
 
 def build(name, width, llama_cpp, out):
     """Writes the checkpoint's files in `out`, and returns the logits that each of them must give."""
-    model, folder = make_model(name, width), out / "folder"
+    model, folder, positions = make_model(name, width), out / "folder", positions_of(name)
     save(model, folder)
     if name.endswith("fp8"):
-        theirs = logits(to_fp8(model, folder))
+        theirs = logits(to_fp8(model, folder), positions)
         shutil.rmtree(out / "plain")
         return {"folder": theirs}
     if name.endswith("mxfp4"):
@@ -259,12 +277,13 @@ def build(name, width, llama_cpp, out):
     if name == "qwen3-vl-moe":  # Qwen publishes its experts transposed, and transformers does not save them so.
         rewrite(folder, {}, lambda key, it: {key: it.mT.contiguous() if "mlp.experts" in key else it})
     flags = ["--outtype", "bf16", "--split-max-tensors", "16", "--outfile", out / "model.gguf"]
+    flags += ["--no-mtp"] * name.startswith("qwen3.5")
     run = subprocess.run([sys.executable, "-c", CONVERT, llama_cpp, folder, *flags], capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
     if name == "kimi-k2":  # transformers knows it only by DeepSeek's name.
         rewrite(folder, {"model_type": "kimi_k2"}, lambda key, tensor: {key: tensor})
     converted = make_model(name, width, **WITHOUT_WINDOW[name]) if name in WITHOUT_WINDOW else model
-    return {"folder": logits(model), min(out.glob("*.gguf")).name: logits(converted)}
+    return {"folder": logits(model, positions), min(out.glob("*.gguf")).name: logits(converted, positions)}
 
 
 def main():
@@ -276,6 +295,7 @@ def main():
 
     failures = 0
     for name in args.names:
+        positions = positions_of(name)
         # From a width of 256 on, a block is computed on several threads.
         for width in [32, 256]:
             with tempfile.TemporaryDirectory() as out:
@@ -283,12 +303,12 @@ def main():
                 expected = build(name, width, args.llama_cpp, out)
                 if args.write and width == 32:
                     rounded = {file: rows.double().round(decimals=4).tolist() for file, rows in expected.items()}
-                    record = {"tokens": TOKENS, "positions": POSITIONS, "logits": rounded}
+                    record = {"tokens": TOKENS[: positions[-1] + 1], "positions": positions, "logits": rounded}
                     (out / "logits.json").write_text(json.dumps(record, separators=(",", ":")) + "\n")
                     shutil.rmtree(FIXTURES / name, ignore_errors=True)
                     shutil.copytree(out, FIXTURES / name)
                 for file, theirs in expected.items():
-                    error = distance(args.relay, out / file, theirs)
+                    error = distance(args.relay, out / file, positions, theirs)
                     print(f"{name}, {width} wide, {file}: logits within {error:.1e}", flush=True)
                     failures += not error < TOLERANCE
     sys.exit(f"{failures} differ" if failures else 0)

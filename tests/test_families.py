@@ -8,7 +8,8 @@ import base64
 import json
 import shutil
 import struct
-from dataclasses import dataclass, field
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -38,11 +39,11 @@ def in_tags(before, argument, after):
 
 
 KIMI = [f"<|tool_{name}|>" for name in ["calls_section_begin", "call_begin", "call_argument_begin", "call_end", "calls_section_end"]]
+QWEN = Family(
+    in_tags(r"'<tool_call>\n<function=' + f.name + '>\n'", r"'<parameter=' + k + '>\n' + text + '\n</parameter>\n'", r"'</function>\n</tool_call>'"),
+    ["<tool_call>", "\n<function=weather>\n<parameter=city>\nOslo\n</parameter>\n", "<parameter=days>\n2\n</parameter>\n</function>\n", "</tool_call>"])
 FAMILIES = {
-    "qwen3-moe": Family(
-        in_tags(r"'<tool_call>\n<function=' + f.name + '>\n'", r"'<parameter=' + k + '>\n' + text + '\n</parameter>\n'", r"'</function>\n</tool_call>'"),
-        ["<tool_call>", "\n<function=weather>\n<parameter=city>\nOslo\n</parameter>\n", "<parameter=days>\n2\n</parameter>\n</function>\n", "</tool_call>"],
-        settings={"qkv_bias": False, "use_qk_norm": True}),
+    "qwen3-moe": replace(QWEN, settings={"qkv_bias": False, "use_qk_norm": True}),
     "minimax-m2": Family(
         in_tags(r"""'<minimax:tool_call>\n<invoke name="' + f.name + '">\n'""", r"""'<parameter name="' + k + '">' + text + '</parameter>\n'""",
                 r"'</invoke>\n</minimax:tool_call>'"),
@@ -53,6 +54,16 @@ FAMILIES = {
         KIMI[0] + KIMI[1] + "{{ c.id }}" + KIMI[2] + "{{ f.arguments | tojson }}" + KIMI[3] + KIMI[4],
         [*KIMI[:2], "functions.weather:0", KIMI[2], '{"city": "Oslo", "days": 2}', *KIMI[3:]],
         controls=KIMI, end="<|im_end|>"),
+    # Its folder has no template.
+    "deepseek-v3.2": Family(
+        None,
+        ["\n\n<｜DSML｜function_calls>", '\n<｜DSML｜invoke name="weather">\n', '<｜DSML｜parameter name="city" string="true">Oslo</｜DSML｜parameter>\n',
+         '<｜DSML｜parameter name="days" string="false">2</｜DSML｜parameter>\n', "</｜DSML｜invoke>\n</｜DSML｜function_calls>"],
+        end="<｜end▁of▁sentence｜>"),
+    "glm-5": Family(
+        in_tags("'<tool_call>' + f.name", "'<arg_key>' + k + '</arg_key><arg_value>' + text + '</arg_value>'", "'</tool_call>'"),
+        ["<tool_call>", "weather<arg_key>city</arg_key><arg_value>Oslo</arg_value>", "<arg_key>days</arg_key><arg_value>2</arg_value>", "</tool_call>"]),
+    "qwen3.5-moe": QWEN,
 }
 
 
@@ -113,10 +124,22 @@ def replace_ends(path, tensors):
     path.write_bytes(struct.pack("<Q", len(text)) + text + body)
 
 
+@pytest.fixture(scope="module")
+def stories(tmp_path_factory):
+    """The swarms mostly wait, so they run side by side."""
+    folder = tmp_path_factory.mktemp("models")
+    with ThreadPoolExecutor(len(FAMILIES)) as threads:
+        yield {name: threads.submit(think_and_call, folder / name, name) for name in FAMILIES}
+
+
 @pytest.mark.parametrize("name", FAMILIES)
-def test_a_family_thinks_and_calls_a_tool_while_a_peer_is_killed(tmp_path, name):
+def test_a_family_thinks_and_calls_a_tool_while_a_peer_is_killed(stories, name):
+    stories[name].result()
+
+
+def think_and_call(folder, name):
     options = {"tools": TOOLS, "temperature": 0, "chat_template_kwargs": {"thinking": True}}
-    with Swarm(write_scripted(tmp_path / name, name)) as swarm:
+    with Swarm(write_scripted(folder, name)) as swarm:
         swarm.serve("0..1")
         victim = swarm.serve("1..2", "--step-ms 100")
         gateway = swarm.gateway()

@@ -8,7 +8,7 @@ use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
-    LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape, Style, Tensor,
+    LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape, Shared, Style, Tensor,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -147,7 +147,13 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
     let LayerConfig { attention, feed_forward } = layer;
     let AttentionConfig { heads, projection, scale: _, window: _, sinks: _, output_biased: _ } = *attention;
     let Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, norms }) = projection else {
-        return Err("latent attention".into());
+        return Err(match projection {
+            Projection::Sparse(..) => "sparse attention",
+            Projection::Gated(_) => "gated attention",
+            Projection::Recurrent(_) => "a recurrent state",
+            Projection::Latent(_) | Projection::Grouped(_) => "latent attention",
+        }
+        .into());
     };
     require(norms != HeadNorms::Joint, "one norm over all heads")?;
     require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
@@ -167,7 +173,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
 }
 
 fn check_experts(config: ExpertsConfig) -> Result<(), String> {
-    let ExpertsConfig { router, inner_width, shared_width, activation, biased: _, gate_up: _ } = config;
+    let ExpertsConfig { router, inner_width, shared, activation, biased: _, gate_up: _ } = config;
     let RouterConfig {
         experts,
         scoring,
@@ -179,7 +185,7 @@ fn check_experts(config: ExpertsConfig) -> Result<(), String> {
         scale: _,
     } = router;
     require(activation != Activation::GatedGelu, "experts with the activation GatedGelu")?;
-    require(shared_width.is_none(), "shared experts")?;
+    require(shared == Shared::None, "shared experts")?;
     require(scoring == Scoring::Softmax && !corrected && groups == 1, "a router other than a plain softmax")?;
     require(experts <= MOST_EXPERTS, &format!("{experts} experts"))?;
     check_outputs(2 * inner_width)

@@ -195,7 +195,7 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
 
     /// Rescales `sums` by `decays`, and adds these values by their `weights`.
     #[inline(always)]
-    fn accumulate<S: Simd, const HEADS: usize>(
+    pub fn accumulate<S: Simd, const HEADS: usize>(
         &self,
         simd: S,
         weights: &[Strip<S>; HEADS],

@@ -18,7 +18,7 @@ impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
         let memory = match &self.0 {
-            Weights::Decoder(layer) => Memory::Decoder(layer.new_caches().collect()),
+            Weights::Decoder(layer) => layer.new_memory(),
             Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
         };
         Cache::new(memory)

@@ -1,6 +1,7 @@
 //! A session's state in one block.
 
 use crate::NotFinite;
+use crate::decoder::RecurrentCache;
 use crate::hashed::RunningHash;
 use crate::page::DeviceCache;
 use relay_kernels::KvCache;
@@ -18,6 +19,7 @@ pub struct Cache {
 pub(crate) enum Memory {
     /// For each key-value head.
     Decoder(SmallVec<[KvCache; 1]>),
+    Recurrent(Box<RecurrentCache>),
     Hashed(RunningHash),
     Device(DeviceCache),
 }
@@ -58,6 +60,7 @@ impl Cache {
     pub fn positions(&self) -> u32 {
         match &self.memory {
             Memory::Decoder(heads) => heads[0].positions() as u32,
+            Memory::Recurrent(cache) => cache.positions() as u32,
             Memory::Hashed(hash) => hash.positions,
             Memory::Device(cache) => cache.positions,
         }
@@ -81,6 +84,7 @@ impl Cache {
             self.spoilt_from.take_if(|first| *first >= positions);
             match &mut self.memory {
                 Memory::Decoder(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
+                Memory::Recurrent(cache) => cache.truncate(positions as usize),
                 Memory::Hashed(hash) => hash.truncate(positions),
                 Memory::Device(cache) => cache.truncate(positions),
             }
@@ -109,6 +113,11 @@ impl Cache {
     pub(crate) fn kv_heads_mut(&mut self) -> &mut [KvCache] {
         let Memory::Decoder(heads) = &mut self.memory else { panic!("the cache is another model's") };
         heads
+    }
+
+    pub(crate) fn recurrent(&mut self) -> &mut RecurrentCache {
+        let Memory::Recurrent(cache) = &mut self.memory else { panic!("the cache is another model's") };
+        cache
     }
 
     #[inline]

@@ -3,8 +3,8 @@
 
 pub use crate::decoder::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
-    LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Source, Style, Table,
-    Tensor,
+    LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Shared, Source, Style,
+    Table, Tensor,
 };
 pub use crate::random::bits as random_bits;
 

@@ -65,7 +65,7 @@ impl Model {
             config
                 .layers
                 .iter()
-                .map(|layer| layer.attention.position_bytes(self.info().precision) as u64)
+                .map(|layer| layer.attention.position_bytes(config.width, self.info().precision) as u64)
                 .max()
                 .expect("it has blocks")
         };

@@ -3,7 +3,7 @@
 use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
 use super::manifest::{Listing, Manifest};
-use super::names::{EXPERT, block_prefix, stored_names};
+use super::names::{EXPERT, FUSED, block_prefix, stored_names};
 use super::quantisation::Quantisation;
 use crate::Part;
 use crate::decoder::{Config, Tensor};
@@ -113,10 +113,11 @@ impl Tensors {
         }
     }
 
-    /// Gives `name` the first rows that are left of a tensor which holds queries, keys and values, one after another.
+    /// Gives `name` the first rows that are left of a tensor which holds several, one after another.
     fn unfuse(&mut self, name: &str, tensor: &Tensor) -> Option<()> {
-        let stem = ["attn_q.", "attn_k.", "attn_v."].into_iter().find(|stem| name.contains(stem))?;
-        let fused_name = (!self.has(name)).then(|| name.replace(stem, "attn_qkv."))?;
+        let mut pairs = FUSED.iter().flat_map(|(fused, stems)| stems.iter().map(move |stem| (fused, stem)));
+        let (fused, stem) = pairs.find(|(_, stem)| name.contains(*stem))?;
+        let fused_name = (!self.has(name)).then(|| name.replace(stem, fused))?;
         let mut own = self.stored.remove(&fused_name)?;
         let (mut rest, rows) = (own.clone(), tensor.shape[0]);
         if *own.shape.first()? > rows {

@@ -12,19 +12,21 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 5] = [
+const WRAPPERS: [Wrapper; 7] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
     Wrapper { model_type: "mistral3", text_type: "mistral" },
     Wrapper { model_type: "qwen3_vl", text_type: "qwen3_vl_text" },
     Wrapper { model_type: "qwen3_vl_moe", text_type: "qwen3_vl_moe_text" },
+    Wrapper { model_type: "qwen3_5", text_type: "qwen3_5_text" },
+    Wrapper { model_type: "qwen3_5_moe", text_type: "qwen3_5_moe_text" },
 ];
 
 /// A wrapper's own fields. A `*` stands for any beginning or ending.
 #[rustfmt::skip]
 const PICTURE_FIELDS: &[&str] = &[
     "vision_*", "video_*", "image_*", "mm_*", "*_token_index", "spatial_merge_size", "use_unified_vision_chunk",
-    "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index",
+    "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index", "language_model_only",
 ];
 
 /// What a wrapper may say for its text model, and then goes before that model's own word.

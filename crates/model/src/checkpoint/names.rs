@@ -29,6 +29,15 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("indexer.proj", &["self_attn.indexer.weights_proj"]),
     ("attn_sinks.weight", &["self_attn.sinks"]),
     ("attn_output", &["self_attn.o_proj"]),
+    ("attn_qkv", &["linear_attn.in_proj_qkv"]),
+    ("attn_gate", &["linear_attn.in_proj_z"]),
+    ("ssm_beta", &["linear_attn.in_proj_b"]),
+    ("ssm_alpha", &["linear_attn.in_proj_a"]),
+    ("ssm_conv1d", &["linear_attn.conv1d"]),
+    ("ssm_a.weight", &["linear_attn.A_log"]),
+    ("ssm_dt.bias", &["linear_attn.dt_bias"]),
+    ("ssm_norm", &["linear_attn.norm"]),
+    ("ssm_out", &["linear_attn.out_proj"]),
     ("ffn_norm", &["post_attention_layernorm", "pre_feedforward_layernorm"]),
     ("post_attention_norm", &["post_attention_layernorm"]),
     ("post_ffw_norm", &["post_feedforward_layernorm"]),
@@ -44,13 +53,22 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("ffn_gate_up_exps.bias", &["mlp.experts.gate_up_proj_bias"]),
     ("ffn_down_exps.weight", &["mlp.experts.down_proj"]),
     ("ffn_down_exps.bias", &["mlp.experts.down_proj_bias"]),
-    ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj"]),
-    ("ffn_up_shexp", &["mlp.shared_experts.up_proj"]),
-    ("ffn_down_shexp", &["mlp.shared_experts.down_proj"]),
+    ("ffn_gate_inp_shexp", &["mlp.shared_expert_gate"]),
+    ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj", "mlp.shared_expert.gate_proj"]),
+    ("ffn_up_shexp", &["mlp.shared_experts.up_proj", "mlp.shared_expert.up_proj"]),
+    ("ffn_down_shexp", &["mlp.shared_experts.down_proj", "mlp.shared_expert.down_proj"]),
 ];
 
 /// The stems for which some GGUF files have another.
-const GGUF: &[(&str, &[&str])] = &[("ffn_norm", &["ffn_norm", "post_attention_norm"])];
+const GGUF: &[(&str, &[&str])] =
+    &[("ffn_norm", &["ffn_norm", "post_attention_norm"]), ("ssm_a.weight", &["ssm_a"])];
+
+/// GGUF's tensors that may hold the rows of several of ours, in the order in which a config lists those.
+pub const FUSED: [(&str, &[&str]); 3] = [
+    ("attn_qkv.", &["attn_q.", "attn_k.", "attn_v."]),
+    ("attn_qkv_gate.", &["attn_qkv.", "attn_gate."]),
+    ("ssm_beta_alpha.", &["ssm_beta.", "ssm_alpha."]),
+];
 
 /// The names under which a file may hold our tensor `name`, of a block or of the ends. There is at least one.
 pub fn stored_names(dialect: Dialect, block: Option<usize>, name: &str) -> Vec<String> {

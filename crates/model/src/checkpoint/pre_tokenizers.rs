@@ -49,6 +49,11 @@ impl PreTokenizer {
             "qwen2" | "deepseek-r1-qwen" => {
                 PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&words(ONE_DIGIT)]) }
             }
+            "qwen35" => {
+                let words = format!(r"{CONTRACTION}|{BEFORE_WORD}[\p{{L}}\p{{M}}]+|{ONE_DIGIT}");
+                let pattern = format!(r"{words}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|{SPACES}");
+                PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&pattern]) }
+            }
             "tekken" => PreTokenizer {
                 ignores_merges: true,
                 starts_with_bos: true,

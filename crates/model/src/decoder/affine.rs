@@ -51,8 +51,12 @@ pub struct Norm {
 }
 
 impl Norm {
+    pub fn new(weights: Vec<f32>, epsilon: f32) -> Norm {
+        Norm { weights, epsilon }
+    }
+
     pub fn load(source: &dyn Source, stem: &str, epsilon: f32) -> Norm {
-        Norm { weights: source.vector(stem), epsilon }
+        Norm::new(source.vector(stem), epsilon)
     }
 
     /// Normalises each row of `rows`, into the start of `buffer`.

@@ -1,7 +1,7 @@
 //! The kind and the sizes of a block's attention.
 
 use super::geometry::Geometry;
-use super::{GroupedConfig, IndexerConfig, LatentConfig, Rope, Tensor};
+use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor};
 use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
 
@@ -26,13 +26,18 @@ pub enum Projection {
     Latent(LatentConfig),
     /// Latent attention, to only those positions that an indexer chooses.
     Sparse(LatentConfig, IndexerConfig),
+    /// Grouped, and each query head is followed by a gate for that head's result.
+    Gated(GroupedConfig),
+    /// No attention at all, but a state that each position updates.
+    Recurrent(RecurrentConfig),
 }
 
 impl AttentionConfig {
     /// With the usual scale, and no window, sinks or output bias.
     pub fn new(heads: usize, projection: Projection) -> AttentionConfig {
         let head_width = match projection {
-            Projection::Grouped(grouped) => grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.head_width,
+            Projection::Recurrent(recurrent) => recurrent.key_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => {
                 latent.plain_width.saturating_add(latent.rotary_width)
             }
@@ -45,7 +50,13 @@ impl AttentionConfig {
         /// Keeps scores finite, as the kernel needs them. Real scales are below 1.
         const MOST_SCALE: f32 = 65_536.0;
         let turned = match self.projection {
-            Projection::Grouped(grouped) => grouped.check(self.heads).map(|()| grouped.head_width)?,
+            Projection::Gated(GroupedConfig { biased: true, .. }) => {
+                return Err("its gated attention has biases".into());
+            }
+            Projection::Grouped(grouped) | Projection::Gated(grouped) => {
+                grouped.check(self.heads).map(|()| grouped.head_width)?
+            }
+            Projection::Recurrent(recurrent) => return recurrent.check(self.heads),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => {
                 latent.check(self.heads).map(|()| latent.rotary_width)?
             }
@@ -70,7 +81,9 @@ impl AttentionConfig {
 
     pub fn tensors(&self, width: usize) -> Vec<Tensor> {
         let mut tensors = match self.projection {
-            Projection::Grouped(grouped) => grouped.tensors(self.heads, width),
+            Projection::Grouped(grouped) => grouped.tensors(self.heads, width, false),
+            Projection::Gated(grouped) => grouped.tensors(self.heads, width, true),
+            Projection::Recurrent(recurrent) => return recurrent.tensors(self.heads, width),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
         };
         if let Projection::Sparse(latent, indexer) = self.projection {
@@ -82,8 +95,11 @@ impl AttentionConfig {
     }
 
     /// The memory that one position takes in a session's KV cache.
-    pub fn position_bytes(&self, precision: Precision) -> usize {
-        self.kv_shapes(precision).map(KvShape::position_bytes).sum()
+    pub fn position_bytes(&self, width: usize, precision: Precision) -> usize {
+        match self.projection {
+            Projection::Recurrent(recurrent) => recurrent.position_bytes(self.heads, width, precision),
+            _ => self.kv_shapes(precision).map(KvShape::position_bytes).sum(),
+        }
     }
 
     /// Of each key-value head, and then of the indexer's keys.
@@ -91,7 +107,7 @@ impl AttentionConfig {
         let geometry = self.geometry();
         let of_indexer = match self.projection {
             Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
-            Projection::Grouped(_) | Projection::Latent(_) => None,
+            _ => None,
         };
         std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)
     }
@@ -99,14 +115,16 @@ impl AttentionConfig {
     /// Of all heads' values together.
     pub(super) fn values_width(&self) -> usize {
         match self.projection {
-            Projection::Grouped(grouped) => self.heads * grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) => self.heads * grouped.head_width,
+            Projection::Recurrent(recurrent) => self.heads * recurrent.value_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => self.heads * latent.value_width,
         }
     }
 
     pub(super) fn geometry(&self) -> Geometry {
         match self.projection {
-            Projection::Grouped(grouped) => grouped.geometry(self.heads),
+            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.geometry(self.heads),
+            Projection::Recurrent(_) => unreachable!("a recurrent part is no attention"),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.geometry(self.heads),
         }
     }

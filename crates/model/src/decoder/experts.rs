@@ -2,7 +2,7 @@
 
 use super::affine::Affine;
 use super::feed_forward::FeedForward;
-use super::{Activation, RouterConfig, Source, Tensor, add, check_sizes, first};
+use super::{Activation, RouterConfig, Source, Tensor, add, check_sizes, first, sigmoid};
 use relay_kernels::{Kernels, LARGE_TASK, share_out};
 use serde::{Deserialize, Serialize};
 
@@ -12,11 +12,28 @@ pub struct ExpertsConfig {
     /// Of each expert.
     pub inner_width: usize,
     pub activation: Activation,
-    /// The inner width of one more network, which every row passes through.
-    pub shared_width: Option<usize>,
+    pub shared: Shared,
     /// Whether the router and the experts have biases.
     pub biased: bool,
     pub gate_up: GateUp,
+}
+
+/// One more network, which every row passes through, with its inner width.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Shared {
+    None,
+    Plain(usize),
+    /// Its weight is the sigmoid of a logit of its own.
+    Gated(usize),
+}
+
+impl Shared {
+    pub fn width(self) -> Option<usize> {
+        match self {
+            Shared::None => None,
+            Shared::Plain(width) | Shared::Gated(width) => Some(width),
+        }
+    }
 }
 
 /// How each expert's gate and up matrices are stored.
@@ -31,6 +48,7 @@ pub enum GateUp {
 
 /// Ends the stems of the shared network's tensors.
 const SHARED: &str = "_shexp";
+const SHARED_GATE: &str = "ffn_gate_inp_shexp";
 
 impl ExpertsConfig {
     /// SwiGLU experts without biases, none of them shared.
@@ -40,7 +58,7 @@ impl ExpertsConfig {
             router,
             inner_width,
             activation,
-            shared_width: None,
+            shared: Shared::None,
             biased: false,
             gate_up: GateUp::Apart,
         }
@@ -50,7 +68,7 @@ impl ExpertsConfig {
         self.router.check()?;
         check_sizes(&[
             ("experts' width", self.inner_width, 32),
-            ("shared experts' width", self.shared_width.unwrap_or(32), 32),
+            ("shared experts' width", self.shared.width().unwrap_or(32), 32),
         ])
     }
 
@@ -67,7 +85,10 @@ impl ExpertsConfig {
         }
         tensors.extend(stack("ffn_down_exps", width, inner_width));
         tensors.extend(
-            self.shared_width.into_iter().flat_map(|inner| FeedForward::tensors(SHARED, width, inner)),
+            self.shared.width().into_iter().flat_map(|inner| FeedForward::tensors(SHARED, width, inner)),
+        );
+        tensors.extend(
+            matches!(self.shared, Shared::Gated(_)).then(|| Tensor::matrix(SHARED_GATE, &[1, width])),
         );
         tensors
     }
@@ -81,11 +102,12 @@ pub struct Experts {
     corrections: Vec<f32>,
     experts: Vec<FeedForward>,
     shared: Option<FeedForward>,
+    shared_gate: Option<Affine>,
 }
 
 impl Experts {
     pub fn load(config: &ExpertsConfig, width: usize, source: &dyn Source) -> Experts {
-        let ExpertsConfig { router, inner_width, activation, shared_width, .. } = *config;
+        let ExpertsConfig { router, inner_width, activation, shared, .. } = *config;
         let stack = |stem, outputs| Stack { source, stem, outputs, bias: source.bias(stem) };
         let gate_up = match config.gate_up {
             GateUp::Apart => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
@@ -103,7 +125,9 @@ impl Experts {
             router: Affine::load(source, &["ffn_gate_inp"], width),
             corrections: source.bias("exp_probs_b"),
             experts: (0..router.experts).map(expert).collect(),
-            shared: shared_width.map(|inner_width| FeedForward::load(source, SHARED, width, inner_width)),
+            shared_gate: matches!(shared, Shared::Gated(_))
+                .then(|| Affine::load(source, &[SHARED_GATE], width)),
+            shared: shared.width().map(|inner_width| FeedForward::load(source, SHARED, width, inner_width)),
         }
     }
 
@@ -143,7 +167,9 @@ impl Experts {
             }
         }
         work.retain(|term| !term.visitors.is_empty());
-        let all = || (0..rows.len() / self.width).map(|index| (index, 1.0)).collect();
+        let gates = self.shared_gate.as_ref().map(|gate| &*gate.apply(kernels, rows, buffer));
+        let weight = |index: usize| gates.map_or(1.0, |gates| sigmoid(gates[index]));
+        let all = || (0..rows.len() / self.width).map(|index| (index, weight(index))).collect();
         work.extend(self.shared.iter().map(|shared| term(shared, all())));
         work
     }

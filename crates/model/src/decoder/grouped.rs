@@ -2,8 +2,8 @@
 
 use super::affine::{Affine, Norm};
 use super::geometry::Geometry;
-use super::{Source, Tensor, check_sizes};
-use relay_kernels::{Kernels, ReadAhead};
+use super::{Source, Tensor, check_sizes, sigmoid};
+use relay_kernels::{Kernels, ReadAhead, share_out};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,9 +42,13 @@ impl GroupedConfig {
         Geometry { heads, kv_heads, key_width: head_width, value_width: head_width, values_at, row_width }
     }
 
-    pub fn tensors(&self, heads: usize, width: usize) -> Vec<Tensor> {
-        let matrices = [("attn_q", heads), ("attn_k", self.kv_heads), ("attn_v", self.kv_heads)]
-            .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
+    pub fn tensors(&self, heads: usize, width: usize, is_gated: bool) -> Vec<Tensor> {
+        let matrices = [
+            ("attn_q", if is_gated { 2 * heads } else { heads }),
+            ("attn_k", self.kv_heads),
+            ("attn_v", self.kv_heads),
+        ]
+        .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
         let norms =
             NORMS.into_iter().zip([heads, self.kv_heads]).filter_map(|(stem, heads)| match self.norms {
                 HeadNorms::None => None,
@@ -55,6 +59,9 @@ impl GroupedConfig {
     }
 }
 
+/// Memory delivers about so much in the time of one sigmoid.
+const SIGMOID_BYTES: usize = 64;
+
 const NORMS: [&str; 2] = ["attn_q_norm", "attn_k_norm"];
 
 #[derive(Debug)]
@@ -63,6 +70,8 @@ pub struct Grouped {
     query_key_value: Affine,
     /// For queries, and for keys.
     norms: Option<[Norm; 2]>,
+    /// To a gate for each number of each head's result.
+    gate: Option<Affine>,
 }
 
 impl Grouped {
@@ -71,11 +80,23 @@ impl Grouped {
         heads: usize,
         width: usize,
         epsilon: f32,
+        is_gated: bool,
         source: &dyn Source,
     ) -> Grouped {
+        let (query_key_value, gate) = if is_gated {
+            let [both, keys, values] = ["attn_q", "attn_k", "attn_v"].map(|stem| source.table(stem));
+            let rows = 0..2 * heads * config.head_width;
+            let [queries, gates] =
+                [0, 1].map(|side| both.rows(rows.clone().filter(|row| row / config.head_width % 2 == side)));
+            let affine = |rows: &[_]| Affine::new(source.pack(rows, width), width, Vec::new());
+            (affine(&[queries, keys.all_rows(), values.all_rows()]), Some(affine(&[gates])))
+        } else {
+            (Affine::load(source, &["attn_q", "attn_k", "attn_v"], width), None)
+        };
         Grouped {
             geometry: config.geometry(heads),
-            query_key_value: Affine::load(source, &["attn_q", "attn_k", "attn_v"], width),
+            query_key_value,
+            gate,
             norms: (config.norms != HeadNorms::None)
                 .then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
         }
@@ -100,5 +121,15 @@ impl Grouped {
             }
         }
         projected
+    }
+
+    /// Multiplies what `rows` have `attended` by their gates, if they have any.
+    #[inline]
+    pub fn gate(&self, kernels: Kernels, rows: &[f32], attended: &mut [f32], buffer: &mut Vec<f32>) {
+        let Some(gate) = &self.gate else { return };
+        let gates = &*gate.apply(kernels, rows, buffer);
+        share_out(attended, SIGMOID_BYTES, |first, attended| {
+            attended.iter_mut().zip(&gates[first..]).for_each(|(value, &gate)| *value *= sigmoid(gate));
+        });
     }
 }

@@ -91,7 +91,7 @@ impl RouterConfig {
 impl Scoring {
     fn scores(self, logits: &[f32]) -> Vec<f32> {
         match self {
-            Scoring::Sigmoid => logits.iter().map(|logit| 1.0 / (1.0 + libm::expf(-logit))).collect(),
+            Scoring::Sigmoid => logits.iter().copied().map(super::sigmoid).collect(),
             Scoring::Softmax => {
                 let peak = logits.iter().copied().fold(f32::NEG_INFINITY, f32::max);
                 let powers: Vec<f32> = logits.iter().map(|logit| libm::expf(logit - peak)).collect();

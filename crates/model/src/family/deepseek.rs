@@ -5,7 +5,7 @@ use super::rope::{Ramp, yarn_gain};
 use super::{Dialect, Family, Settings};
 use crate::decoder::{
     AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, IndexerConfig, LatentConfig, LayerConfig,
-    Pairing, Projection, RouterConfig, Scoring,
+    Pairing, Projection, RouterConfig, Scoring, Shared,
 };
 
 pub const DEEPSEEK_V3: Family = Family {
@@ -109,8 +109,8 @@ pub fn experts(
     };
     let inner_width = settings.count("moe_intermediate_size")?;
     let shared = settings.optional("n_shared_experts").filter(|&count: &usize| count > 0);
-    let shared_width = shared.map(|count| count.saturating_mul(inner_width));
-    Ok(ExpertsConfig { shared_width, ..ExpertsConfig::plain(router, inner_width) })
+    let shared = shared.map_or(Shared::None, |count| Shared::Plain(count.saturating_mul(inner_width)));
+    Ok(ExpertsConfig { shared, ..ExpertsConfig::plain(router, inner_width) })
 }
 
 fn scoring(settings: &Settings<'_>) -> Result<Scoring, String> {

@@ -10,6 +10,9 @@ pub fn of(model_type: &str) -> Value {
         "qwen2" | "qwen3" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "max_window_layers": 28}),
         "qwen3_moe" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "norm_topk_prob": false}),
         "qwen3_vl_text" | "qwen3_vl_moe_text" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 500_000}),
+        "qwen3_5_text" | "qwen3_5_moe_text" => {
+            json!({"rms_norm_eps": 1e-6, "rope.partial_rotary_factor": 0.25})
+        }
         "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
         "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
         "gemma3_text" => json!({

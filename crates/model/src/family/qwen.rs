@@ -31,7 +31,7 @@ pub const QWEN_3_MOE: Family = Family {
 };
 
 /// Qwen3's heads.
-fn with_norms(settings: &Settings<'_>) -> Result<GroupedConfig, String> {
+pub fn with_norms(settings: &Settings<'_>) -> Result<GroupedConfig, String> {
     settings.expect("use_qk_norm", true)?;
     settings.expect("qkv_bias", false)?;
     pass_over_pictures(settings)?;
@@ -72,13 +72,17 @@ fn mixture(settings: &Settings<'_>) -> Result<Config, String> {
     let dense = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
     settings.config(settings.rope(grouped.head_width, Pairing::Halves)?, |index| {
         let has_experts = settings.has_tensor(index, "ffn_gate_inp.weight");
-        let is_fused = settings.has_tensor(index, "ffn_gate_up_exps.weight");
-        let experts = if is_fused { ExpertsConfig { gate_up: GateUp::Halves, ..plain } } else { plain };
+        let experts = ExpertsConfig { gate_up: gate_up(settings, index), ..plain };
         LayerConfig {
             attention,
             feed_forward: if has_experts { FeedForwardConfig::Experts(experts) } else { dense },
         }
     })
+}
+
+/// How the experts of a block are stored.
+pub fn gate_up(settings: &Settings<'_>, block: usize) -> GateUp {
+    if settings.has_tensor(block, "ffn_gate_up_exps.weight") { GateUp::Halves } else { GateUp::Apart }
 }
 
 /// Qwen's settings name a window even when it is not used.

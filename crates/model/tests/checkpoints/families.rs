@@ -4,7 +4,7 @@
 use crate::common::{self, embed, forward, step};
 use crate::{configure, copy_of, open};
 use half::bf16;
-use relay_model::{Checkpoint, Kernels, Lane, Model};
+use relay_model::{Checkpoint, Kernels, Lane, Model, PAGE_POSITIONS};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 41);
+    assert_eq!(cases.len(), 45);
     cases
 }
 
@@ -131,6 +131,29 @@ fn every_family_takes_drafts_back_without_a_trace() {
     }
 }
 
+/// A follow-up starts from a clone that is cut back, while the original may go on.
+#[test]
+fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
+    for case in cases() {
+        let model = case.open(Kernels::best());
+        let (mut inputs, width) = (embed(&model, &case.tokens), model.info().width);
+        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+            let (mut whole, mut outputs) = (block.new_cache(), inputs.clone());
+            step(&block, &mut whole, &mut outputs);
+            for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize) {
+                let [mut astray, mut clone] = [whole.clone(), whole.clone()];
+                astray.truncate(cut / 2);
+                step(&block, &mut astray, &mut inputs[..9 * width].to_vec());
+                clone.truncate(cut);
+                let mut rest = inputs[cut as usize * width..].to_vec();
+                step(&block, &mut clone, &mut rest);
+                assert!(bits(&rest) == bits(&outputs[cut as usize * width..]), "{:?} from {cut}", case.path);
+            }
+            inputs = outputs;
+        }
+    }
+}
+
 #[test]
 fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
     let dir = tempfile::tempdir().unwrap();
@@ -159,6 +182,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "glm-4.5/folder",
         "kimi-k2.5-int4/folder",
         "glm-5/folder",
+        "qwen3.5-moe/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

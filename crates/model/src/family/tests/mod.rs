@@ -211,6 +211,20 @@ fn only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name() {
 }
 
 #[test]
+fn a_gguf_file_of_glm_5_must_give_each_block_its_own_indexer() {
+    let keys = json!({
+        "attention.kv_lora_rank": 32, "attention.q_lora_rank": 32, "attention.key_length_mla": 40, "attention.value_length_mla": 16,
+        "rope.dimension_count": 8, "leading_dense_block_count": 1, "expert_feed_forward_length": 32, "expert_count": 4,
+        "expert_used_count": 2, "expert_group_count": 1, "expert_gating_func": 2,
+        "attention.indexer.head_count": 4, "attention.indexer.key_length": 16, "attention.indexer.top_k": 8,
+    });
+    let with = |more| gguf("glm-dsa", &[keys.clone(), more]);
+    with(json!({"context_length": 1 << 20, "attention.indexer.types": [true, true]})).unwrap();
+    assert_names(with(json!({"attention.indexer.types": [true, false]})), "indexer.types");
+    assert_names(with(json!({"context_length": 1 << 20})), "context_length");
+}
+
+#[test]
 fn a_note_is_let_in_whatever_its_name() {
     folder("llama-3", json!({"remark": "tuned twice", "use_flash_attn": true})).unwrap();
     assert!(folder("llama-3", json!({"rope_remark": "tuned twice"})).is_ok(), "a note was refused");

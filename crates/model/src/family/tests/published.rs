@@ -1,8 +1,9 @@
 //! The settings with which large models are published, but for those that every file has and that change nothing.
 
-use super::{config, joined};
+use super::{assert_names, config, joined};
 use crate::decoder::{Config, Tensor};
 use crate::family::Dialect;
+use relay_kernels::Precision;
 use serde_json::{Value, json};
 
 fn published(settings: &[Value]) -> Result<Config, String> {
@@ -50,4 +51,69 @@ fn gemma_3_4b_which_leaves_most_to_the_defaults() {
     })])
     .unwrap();
     assert_eq!((billions(&config), config.context, config.rope.width()), (3, 131_072, 256));
+}
+
+fn sparse() -> Value {
+    json!({
+        "kv_lora_rank": 512, "qk_rope_head_dim": 64, "index_head_dim": 128, "index_topk": 2048, "attention_bias": false,
+        "first_k_dense_replace": 3, "n_routed_experts": 256, "n_shared_experts": 1, "num_experts_per_tok": 8,
+        "moe_intermediate_size": 2048, "routed_scaling_factor": 2.5, "scoring_func": "sigmoid", "topk_method": "noaux_tc",
+        "moe_layer_freq": 1, "ep_size": 1, "num_nextn_predict_layers": 1,
+    })
+}
+
+#[test]
+fn deepseek_v3_2() {
+    let yarn = json!({
+        "type": "yarn", "factor": 40, "original_max_position_embeddings": 4096, "beta_fast": 32, "beta_slow": 1,
+        "mscale": 1.0, "mscale_all_dim": 1.0,
+    });
+    let own = json!({
+        "model_type": "deepseek_v32", "num_hidden_layers": 61, "hidden_size": 7168, "max_position_embeddings": 163_840,
+        "num_attention_heads": 128, "q_lora_rank": 1536, "qk_nope_head_dim": 128, "v_head_dim": 128, "index_n_heads": 64,
+        "intermediate_size": 18_432, "n_group": 8, "topk_group": 4, "rope_theta": 10_000, "rope_scaling": yarn,
+    });
+    assert_eq!(billions(&published(&[sparse(), own]).unwrap()), 670);
+}
+
+#[test]
+fn glm_5_but_not_5_2_whose_blocks_share_indexers() {
+    let own = json!({
+        "model_type": "glm_moe_dsa", "num_hidden_layers": 78, "hidden_size": 6144, "max_position_embeddings": 202_752,
+        "num_attention_heads": 64, "q_lora_rank": 2048, "qk_nope_head_dim": 192, "v_head_dim": 256, "index_n_heads": 32,
+        "head_dim": 64, "qk_head_dim": 256, "rope_interleave": true, "indexer_rope_interleave": true,
+        "intermediate_size": 12_288, "n_group": 1, "topk_group": 1, "rope_parameters": {"rope_type": "default", "rope_theta": 1e6},
+    });
+    assert_eq!(billions(&published(&[sparse(), own.clone()]).unwrap()), 742);
+    for (key, value) in [
+        ("indexer_types", json!(["full", "full", "full", "shared"])),
+        ("index_topk_freq", json!(4)),
+        ("index_topk_pattern", json!("FFFS")),
+        ("indexer_rope_interleave", json!(false)),
+    ] {
+        assert_names(published(&[sparse(), own.clone(), json!({key: value})]), key);
+    }
+}
+
+#[test]
+fn qwen3_5_397b() {
+    let types = Vec::from_iter(
+        (1..=60).map(|block| if block % 4 == 0 { "full_attention" } else { "linear_attention" }),
+    );
+    let rope = json!({
+        "rope_type": "default", "rope_theta": 1e7, "partial_rotary_factor": 0.25, "mrope_interleaved": true, "mrope_section": [11, 11, 10],
+    });
+    let own = json!({
+        "model_type": "qwen3_5_moe_text", "num_hidden_layers": 60, "hidden_size": 4096, "max_position_embeddings": 262_144,
+        "layer_types": types, "full_attention_interval": 4, "rope_parameters": rope,
+        "num_attention_heads": 32, "num_key_value_heads": 2, "head_dim": 256, "attn_output_gate": true,
+        "linear_num_key_heads": 16, "linear_num_value_heads": 64, "linear_key_head_dim": 128, "linear_value_head_dim": 128,
+        "linear_conv_kernel_dim": 4, "mamba_ssm_dtype": "float32", "mtp_num_hidden_layers": 1, "mtp_use_dedicated_embeddings": false,
+        "num_experts": 512, "num_experts_per_tok": 10, "moe_intermediate_size": 1024, "shared_expert_intermediate_size": 1024,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    let bytes = |block: usize| config.layers[block].attention.position_bytes(config.width, Precision::Half);
+    assert_eq!((billions(&config), bytes(0), bytes(3)), (394, 39_104, 2048));
+    assert_eq!(published(&[own.clone(), json!({"layer_types": "absent"})]), Ok(config));
+    assert_names(published(&[own, json!({"output_gate_type": "sigmoid"})]), "output_gate_type");
 }

@@ -1,0 +1,266 @@
+//! Qwen3.5's recurrent part, in the place of attention: a short convolution over positions, and then the gated delta rule.
+
+use super::affine::{Affine, Norm};
+use super::delta_log::{DeltaLog, DeltaShape, DeltaStep};
+use super::recurrent_config::inputs_shape;
+use super::{AttentionConfig, Config, RecurrentConfig, Source, first, sigmoid};
+use crate::Lane;
+use crate::finite::are_within;
+use relay_kernels::{Kernels, KvCache, LARGE_TASK, Precision, share_out};
+use std::ops::Range;
+
+#[derive(Debug)]
+pub struct Recurrent {
+    config: RecurrentConfig,
+    heads: usize,
+    width: usize,
+    /// To the channels that are convolved.
+    channels: Affine,
+    /// To each value head's gates, then each one's share, then each one's step in time.
+    controls: Affine,
+    /// `[taps][channels]`, the oldest position's first.
+    taps: Vec<Vec<f32>>,
+    /// For each value head: its log decay in a step of 1, and what is added to its step.
+    rates: Vec<f32>,
+    step_biases: Vec<f32>,
+    /// They scale a query to the attention's scale, and a key to a length of 1.
+    unit_norms: [Norm; 2],
+    output_norm: Norm,
+    output: Affine,
+}
+
+/// A session's state in a recurrent part. It can be cut back to any position.
+#[derive(Clone, Debug)]
+pub struct RecurrentCache {
+    /// Each position's input. The convolution needs those before a cut, and they are narrower than its channels.
+    inputs: KvCache,
+    /// `[taps - 1][channels]`: the latest positions' channels, which follow from `inputs`. Empty after a cut.
+    recent: Vec<f32>,
+    /// For each key head.
+    logs: Vec<DeltaLog>,
+}
+
+impl RecurrentCache {
+    pub fn positions(&self) -> usize {
+        self.inputs.positions()
+    }
+
+    pub fn truncate(&mut self, positions: usize) {
+        self.inputs.truncate(positions);
+        self.recent.clear();
+        self.logs.iter_mut().for_each(|log| log.truncate(positions));
+    }
+
+    /// The inputs of these positions as they were stored, one after another.
+    fn stored_inputs(&self, positions: Range<usize>, width: usize) -> impl Iterator<Item = f32> {
+        positions.flat_map(move |position| (0..width).map(move |index| self.inputs.stored(position, index)))
+    }
+}
+
+/// One key head's work on one lane's rows.
+struct Task<'a> {
+    log: &'a mut DeltaLog,
+    key_head: usize,
+    /// In the pass.
+    rows: Range<usize>,
+    /// `[taps - 1 + rows][channels]`
+    window: &'a [f32],
+    /// `[rows][group][value width]`
+    outputs: Vec<f32>,
+}
+
+impl Recurrent {
+    pub fn load(
+        config: &RecurrentConfig,
+        attention: &AttentionConfig,
+        model: &Config,
+        source: &dyn Source,
+    ) -> Recurrent {
+        /// Added to the square of a query's or a key's length.
+        const EPSILON: f32 = 1e-6;
+        let (heads, width, key_width) = (attention.heads, model.width, config.key_width as f32);
+        let (taps, rates) = (source.vector("ssm_conv1d"), source.vector("ssm_a").into_iter());
+        let unit_norm =
+            |length: f32| Norm::new(vec![length / key_width.sqrt(); config.key_width], EPSILON / key_width);
+        Recurrent {
+            config: *config,
+            heads,
+            width,
+            channels: Affine::load(source, &["attn_qkv"], width),
+            controls: Affine::load(source, &["attn_gate", "ssm_beta", "ssm_alpha"], width),
+            taps: (0..config.taps)
+                .map(|tap| taps[tap..].iter().step_by(config.taps).copied().collect())
+                .collect(),
+            rates: rates.map(|rate| if config.is_converted { rate } else { -libm::expf(rate) }).collect(),
+            step_biases: source.bias("ssm_dt"),
+            unit_norms: [attention.scale, 1.0].map(unit_norm),
+            output_norm: Norm::load(source, "ssm_norm", model.norm_epsilon),
+            output: Affine::load(source, &["ssm_out"], heads * config.value_width),
+        }
+    }
+
+    pub fn new_cache(&self, precision: Precision) -> RecurrentCache {
+        RecurrentCache {
+            inputs: KvCache::new(inputs_shape(self.width, precision)),
+            recent: Vec::new(),
+            logs: vec![DeltaLog::new(self.config.delta_shape(self.heads), precision); self.config.key_heads],
+        }
+    }
+
+    /// From `[rows][width]` to the same shape, at the start of `product`. Each row goes on from the state of the lane that
+    /// `row_lanes` names for it.
+    pub fn apply<'a>(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        lanes: &mut [Lane<'_>],
+        row_lanes: &[usize],
+        product: &'a mut Vec<f32>,
+    ) -> &'a mut [f32] {
+        // A lane's rows follow each other.
+        let rows_of =
+            |lane| row_lanes.partition_point(|&it| it < lane)..row_lanes.partition_point(|&it| it <= lane);
+        let runs = lanes.iter_mut().enumerate().map(|(lane, it)| (rows_of(lane), it.cache.recurrent()));
+        let mut runs = Vec::from_iter(runs.filter(|(rows, _)| !rows.is_empty()));
+        let windows = self.append(kernels, rows, &mut runs);
+        let controls = &mut Vec::new();
+        let controls = &*self.controls.apply(kernels, rows, controls);
+
+        let mut tasks = Vec::new();
+        for ((rows, cache), window) in runs.iter_mut().zip(&windows) {
+            let task =
+                |(key_head, log)| Task { log, key_head, rows: rows.clone(), window, outputs: Vec::new() };
+            tasks.extend(cache.logs.iter_mut().enumerate().map(task));
+        }
+        share_out(&mut tasks, LARGE_TASK, |_, tasks| {
+            tasks.iter_mut().for_each(|task| self.run(kernels, task, controls))
+        });
+
+        let DeltaShape { value_width, group, .. } = self.config.delta_shape(self.heads);
+        let mut gated = Vec::new();
+        let gated = first(&mut gated, row_lanes.len() * self.heads * value_width);
+        for Task { key_head, rows, outputs, .. } in tasks {
+            for (index, output) in outputs.chunks_exact(value_width).enumerate() {
+                let place =
+                    (rows.start + index / group) * self.heads + self.value_head(key_head, index % group);
+                gated[place * value_width..][..value_width].copy_from_slice(output);
+            }
+        }
+        let updates = self.output.apply(kernels, gated, product);
+        // The cache clamps what it cannot hold. Such a row's result is wrong, and must show it.
+        let largest = runs[0].1.inputs.precision().largest_cached();
+        for (row, update) in rows.chunks_exact(self.width).zip(updates.chunks_exact_mut(self.width)) {
+            if !are_within(row, largest) {
+                update.fill(f32::NAN);
+            }
+        }
+        updates
+    }
+
+    /// Caches each run's `rows`, and gives their channels after those of the positions just before. Channels are made of
+    /// the inputs as they were stored, so that they come out the same after a cut.
+    fn append(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        runs: &mut [(Range<usize>, &mut RecurrentCache)],
+    ) -> Vec<Vec<f32>> {
+        let (width, channels, before) = (self.width, self.channels.outputs(), self.config.taps - 1);
+        let (mut inputs, mut counts) = (Vec::new(), Vec::new());
+        for (run, cache) in runs.iter_mut() {
+            let start = cache.positions().saturating_sub(if cache.recent.is_empty() { before } else { 0 });
+            rows[run.start * width..run.end * width]
+                .chunks_exact(width)
+                .for_each(|row| cache.inputs.push(row, &[]));
+            inputs.extend(cache.stored_inputs(start..cache.positions(), width));
+            counts.push(cache.positions() - start);
+        }
+        let mut all = Vec::new();
+        let mut rest = &*self.channels.apply(kernels, &inputs, &mut all);
+        let window = |((run, cache), count): (&mut (Range<usize>, &mut RecurrentCache), usize)| {
+            // Zeros come before the first position.
+            let mut window = std::mem::take(&mut cache.recent);
+            window.resize((before + run.len() - count) * channels, 0.0);
+            window.extend(rest.split_off(..count * channels).expect("each input has its channels"));
+            cache.recent = window[run.len() * channels..].into();
+            window
+        };
+        runs.iter_mut().zip(counts).map(window).collect()
+    }
+
+    fn run(&self, kernels: Kernels, task: &mut Task<'_>, controls: &[f32]) {
+        let (RecurrentConfig { key_heads, key_width, value_width, .. }, key_head) =
+            (self.config, task.key_head);
+        let heads =
+            Vec::from_iter((0..self.heads / key_heads).map(|member| self.value_head(key_head, member)));
+        let of_keys = [key_head, key_heads + key_head].map(|head| head * key_width..(head + 1) * key_width);
+        let of_value = |head: &usize| {
+            let start = 2 * key_heads * key_width + head * value_width;
+            start..start + value_width
+        };
+        let channels = Vec::from_iter(of_keys.into_iter().chain(heads.iter().map(of_value)));
+        let [query, key, normed] = &mut <[Vec<f32>; 3]>::default();
+        for (index, controls) in controls
+            .chunks_exact(self.controls.outputs())
+            .skip(task.rows.start)
+            .take(task.rows.len())
+            .enumerate()
+        {
+            let convolved =
+                self.convolve(kernels, &task.window[index * self.channels.outputs()..], &channels);
+            let (gates, rest) = controls.split_at(self.heads * value_width);
+            let log_decay =
+                |&head: &usize| self.rates[head] * softplus(rest[self.heads + head] + self.step_biases[head]);
+            let step = DeltaStep {
+                query: self.unit_norms[0].apply(kernels, &convolved[..key_width], query),
+                key: self.unit_norms[1].apply(kernels, &convolved[key_width..2 * key_width], key),
+                values: &convolved[2 * key_width..],
+                log_decays: &Vec::from_iter(heads.iter().map(log_decay)),
+                shares: &Vec::from_iter(heads.iter().map(|&head| sigmoid(rest[head]))),
+            };
+            let read = task.log.step(kernels, step);
+            let gates = heads.iter().flat_map(|head| &gates[head * value_width..][..value_width]);
+            let pairs = Vec::from_iter(gates.chain(self.output_norm.apply(kernels, &read, normed)).copied());
+            task.outputs.extend(swiglu(kernels, &pairs));
+        }
+    }
+
+    /// These `channels` of the position with which the first rows of `window` end, one range after another. Each is summed
+    /// from the oldest position on, and passes a SiLU.
+    fn convolve(&self, kernels: Kernels, window: &[f32], channels: &[Range<usize>]) -> Vec<f32> {
+        let mut sums = Vec::new();
+        for range in channels {
+            let start = sums.len();
+            sums.resize(start + range.len(), 0.0);
+            for (taps, row) in self.taps.iter().zip(window.chunks_exact(self.channels.outputs())) {
+                let terms = taps[range.clone()].iter().zip(&row[range.clone()]);
+                sums[start..].iter_mut().zip(terms).for_each(|(sum, (tap, value))| *sum += tap * value);
+            }
+        }
+        sums.resize(2 * sums.len(), 1.0);
+        swiglu(kernels, &sums)
+    }
+
+    /// One of the value heads that share a key head.
+    fn value_head(&self, key_head: usize, member: usize) -> usize {
+        let RecurrentConfig { key_heads, is_converted, .. } = self.config;
+        if is_converted {
+            member * key_heads + key_head
+        } else {
+            key_head * (self.heads / key_heads) + member
+        }
+    }
+}
+
+/// The SiLU of the first half of `pairs`, times the second.
+fn swiglu(kernels: Kernels, pairs: &[f32]) -> Vec<f32> {
+    let mut outputs = vec![0.0; pairs.len() / 2];
+    kernels.swiglu(outputs.len(), pairs, &mut outputs);
+    outputs
+}
+
+fn softplus(x: f32) -> f32 {
+    /// From here on it is `x` to the last bit, and its exponential would soon overflow.
+    const LINEAR_FROM: f32 = 20.0;
+    if x > LINEAR_FROM { x } else { libm::log1pf(libm::expf(x)) }
+}

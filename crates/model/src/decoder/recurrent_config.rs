@@ -1,0 +1,73 @@
+//! The sizes of a recurrent part, and its tensors.
+
+use super::delta_log::DeltaShape;
+use super::{Tensor, check_sizes};
+use relay_kernels::{KvShape, Precision};
+use serde::{Deserialize, Serialize};
+
+/// The gated delta rule, as in Qwen3.5. Its value heads are the attention's `heads`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecurrentConfig {
+    pub key_heads: usize,
+    pub key_width: usize,
+    pub value_width: usize,
+    /// Queries, keys and values are convolved over so many positions.
+    pub taps: usize,
+    /// Whether it is stored as llama.cpp's converter leaves it. The value heads of one key head are then no neighbours,
+    /// and each rate of decay is stored negated and not as its logarithm.
+    pub is_converted: bool,
+}
+
+impl RecurrentConfig {
+    pub fn check(&self, heads: usize) -> Result<(), String> {
+        /// A fold's work grows with the square of a key's width. Real ones have 128, and four taps.
+        const MOST_KEY_WIDTH: usize = 512;
+        const MOST_TAPS: usize = 16;
+        if self.key_width > MOST_KEY_WIDTH || !(1..=MOST_TAPS).contains(&self.taps) {
+            return Err(format!("its recurrent keys have {} numbers and {} taps", self.key_width, self.taps));
+        }
+        check_sizes(&[
+            ("recurrent key width", self.key_width, 16),
+            ("recurrent value width", self.value_width, 16),
+            ("number of recurrent key heads", self.key_heads, 1),
+            ("number of recurrent value heads", heads, self.key_heads),
+            ("width of all recurrent keys", self.key_heads.saturating_mul(self.key_width), 1),
+            ("width of all recurrent values", heads.saturating_mul(self.value_width), 32),
+        ])
+    }
+
+    pub fn tensors(&self, heads: usize, width: usize) -> Vec<Tensor> {
+        let (channels, values) = (self.channels(heads), heads * self.value_width);
+        vec![
+            Tensor::matrix("attn_qkv", &[channels, width]),
+            Tensor::matrix("attn_gate", &[values, width]),
+            Tensor::matrix("ssm_beta", &[heads, width]),
+            Tensor::matrix("ssm_alpha", &[heads, width]),
+            Tensor { is_matrix: false, ..Tensor::matrix("ssm_conv1d", &[channels, self.taps]) },
+            Tensor::vector("ssm_a", heads),
+            Tensor::bias("ssm_dt", &[heads]),
+            Tensor::vector("ssm_norm", self.value_width),
+            Tensor::matrix("ssm_out", &[width, values]),
+        ]
+    }
+
+    /// The memory that one position takes in a session's cache.
+    pub fn position_bytes(&self, heads: usize, width: usize, precision: Precision) -> usize {
+        inputs_shape(width, precision).position_bytes()
+            + self.key_heads * self.delta_shape(heads).position_bytes(precision)
+    }
+
+    /// Of all queries, then all keys, then all values.
+    pub(super) fn channels(&self, heads: usize) -> usize {
+        2 * self.key_heads * self.key_width + heads * self.value_width
+    }
+
+    pub(super) fn delta_shape(&self, heads: usize) -> DeltaShape {
+        DeltaShape { key_width: self.key_width, value_width: self.value_width, group: heads / self.key_heads }
+    }
+}
+
+/// A part's inputs are cached as keys that have no values of their own.
+pub fn inputs_shape(width: usize, precision: Precision) -> KvShape {
+    KvShape { key_width: width, value_width: 1, value_is_in_key: true, precision }
+}
