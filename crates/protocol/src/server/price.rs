@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use super::Server;
 use super::load::BusyShare;
-use crate::time::to_ms;
 use crate::{Class, Span, Time};
 
 /// No draft is worth this. It is the price of a peer that has nothing to spare.
@@ -90,7 +89,6 @@ impl Server {
         let link_left = (1.0 - self.load.uplink_share).max(0.02);
         let on_link = (1.0 - link_left) * (1.0 / link_left + riders / 2.0);
         let to_send = self.out.row_ms() * (1.0 + on_link.min(others) / link_left);
-        let _ = to_ms;
         self.out.price = Price { per_block: cost.position_ms * (1.0 + delayed), to_send };
     }
 }

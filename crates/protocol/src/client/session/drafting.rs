@@ -109,6 +109,6 @@ impl Drafting {
             }
             last = chance;
         }
-        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() * knob("hope", 0.8) >= least
+        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() * 1.0 >= knob("hope", 0.2)
     }
 }
