@@ -62,6 +62,34 @@ A GGUF file only names its way to cut text into words, so we repeat each one's r
 
 Seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, give the very prompts that transformers makes of them.
 
+## The next families
+
+Most models that people pooled machines for were refused. These were added, and measured in the same way:
+
+| checkpoint | from a folder | from GGUF | needed |
+| --- | --- | --- | --- |
+| MiniMax-M2 | 1.8e-3 | 1.8e-3 | one norm over all heads |
+| Kimi K2.5, in 4-bit integers | 3.0e-3 | 5.9e-3 | a wrapper, an encoding, tiktoken, numbered calls |
+| Gemma 3 with pictures | 2.4e-3 | 2.5e-3 | a wrapper, more defaults |
+| Mistral Small 3.1 | 2.7e-3 | 2.7e-3 | a wrapper |
+| Qwen3-VL | 1.9e-3 | 1.9e-3 | a wrapper |
+| Qwen3-VL-MoE | 2.8e-3 | 2.8e-3 | gate and up in one tensor |
+| DeepSeek-V3.2 | 2.4e-3 | 2.4e-3 | [an indexer](sparse-attention.md), a template |
+| GLM-5 | 2.3e-3 | 2.3e-3 | the same indexer |
+| Qwen3.5 | 3.3e-3 | 3.3e-3 | [a recurrent part](recurrent-state.md), gated attention |
+| Qwen3.5-MoE | 2.8e-3 | 2.8e-3 | a gate on the shared expert |
+
+- **No checkpoint's identity has changed.** A new field in `Config` would have made every volunteer fetch its weights again. A `bool` or an `Option` that
+  becomes an enum keeps its bytes, and so does an enum that gets a variant at its end.
+- **Wrappers are listed, and not recognised by their `text_config`.** PaliGemma has Gemma inside, and attends to its prompt in both directions. Llama 3.2's
+  pictures enter through blocks of their own. A wrapper's own settings are judged like any other, unless they are named for pictures.
+- **Kimi's integers are Q4_0.** Both are a code less 8, times a scale for 32 weights. Widening them as we do FP8 would have taken 3.6 times the memory.
+- **Kimi names a call only in its id**, `functions.NAME:0`. We gave templates ids of our own, so the probe saw no name, and Kimi was taught a format that it was never
+  trained on. The probe now tries such ids last. Some templates for Kimi also call `append` and `pop` on a list, which minijinja lacks.
+- **Qwen3-Coder's two keys are read, and not listed as inert.** `qkv_bias: true` or `use_qk_norm: false` would be another model, and is refused.
+
+Wrong guess: that `save_pretrained` writes what the publisher did. It names Kimi's layers `blocks`, and does not transpose Qwen3-VL's experts. Both forms now load.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

@@ -10,6 +10,7 @@ import shutil
 import struct
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -83,7 +84,7 @@ def write_scripted(folder, name):
     ids = {text: id for id, text in enumerate([f"<0x{byte:02X}>" for byte in range(256)] + phrases + controls)}
     embedding, head = np.zeros((2, len(ids), 32))
     embedding[:, 0] = 1
-    for index, (text, successor) in enumerate(zip(script, script[1:], strict=False)):
+    for index, (text, successor) in enumerate(pairwise(script)):
         axis, sign = 1 + index // 2, (-1) ** index
         embedding[ids[text], axis], head[ids[successor], axis] = sign, 20 * sign
     for shard in folder.glob("*.safetensors"):

@@ -71,7 +71,7 @@ pub struct Grouped {
     /// For queries, and for keys.
     norms: Option<[Norm; 2]>,
     /// To a gate for each number of each head's result.
-    gate: Option<Affine>,
+    gate: Option<Box<Affine>>,
 }
 
 impl Grouped {
@@ -89,7 +89,7 @@ impl Grouped {
             let [queries, gates] =
                 [0, 1].map(|side| both.rows(rows.clone().filter(|row| row / config.head_width % 2 == side)));
             let affine = |rows: &[_]| Affine::new(source.pack(rows, width), width, Vec::new());
-            (affine(&[queries, keys.all_rows(), values.all_rows()]), Some(affine(&[gates])))
+            (affine(&[queries, keys.all_rows(), values.all_rows()]), Some(affine(&[gates]).into()))
         } else {
             (Affine::load(source, &["attn_q", "attn_k", "attn_v"], width), None)
         };
