@@ -49,18 +49,25 @@ impl AnswerFormat {
             calls,
             may_call,
             has_free_text: chat.response_format == ResponseFormat::Text && !chat.must_call(),
-            tools: if has_tags { chat.tools[..].into() } else { Arc::default() },
+            tools: if has_tags {
+                chat.tools.iter().chain(&chat.loaded_tools).cloned().collect()
+            } else {
+                Arc::default()
+            },
         }
+    }
+
+    /// Whether the answer may begin with thoughts.
+    pub fn may_think(&self) -> bool {
+        self.thoughts != ThoughtFormat::None
+            && matches!(self.start, Start::BeforeThoughts | Start::InThoughts)
     }
 
     /// Whether a control token with this spelling is part of the markup.
     pub(crate) fn mentions(&self, spelling: &str) -> bool {
         let marks_thoughts = match self.thoughts {
             ThoughtFormat::None => false,
-            ThoughtFormat::Tags(tags) => {
-                matches!(self.start, Start::BeforeThoughts | Start::InThoughts)
-                    && [tags.open(), tags.close()].contains(&spelling)
-            }
+            ThoughtFormat::Tags(tags) => self.may_think() && [tags.open(), tags.close()].contains(&spelling),
             ThoughtFormat::Harmony => harmony::CONTROLS.contains(&spelling),
         };
         marks_thoughts || self.calls.as_ref().is_some_and(|calls| calls.mentions(spelling))

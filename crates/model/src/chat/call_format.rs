@@ -1,6 +1,5 @@
 //! How a model writes tool calls. [`probe`](super::probe) learns it from the model's template.
 
-use super::json::Json;
 use super::message::CallShape;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
@@ -128,7 +127,7 @@ impl CallFormat {
         if messages.first().is_none_or(|first| !matches!(first.role.as_str(), "system" | "developer")) {
             messages.insert(0, ChatMessage::new("system", ""));
         }
-        let list: String = tools.iter().map(|tool| Json::from(tool.to_json()).spaced() + "\n").collect();
+        let list: String = tools.iter().map(|tool| tool.definition() + "\n").collect();
         let arguments = match &self.tags {
             None => "{\"ARGUMENT\": VALUE}".into(),
             Some(tags) => [&tags.open, "ARGUMENT", &tags.before_string, "VALUE", &tags.close].concat(),

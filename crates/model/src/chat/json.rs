@@ -165,7 +165,8 @@ pub fn keep_numbers(request: &[u8]) -> Cow<'_, [u8]> {
     {
         objects.extend([fields(format.get("json_schema")), format].map(|it| it.get("schema").copied()));
     }
-    for tool in each(top.get("tools")) {
+    let later_tools = each(top.get("input")).flat_map(|item| each(item.get("tools")));
+    for tool in each(top.get("tools")).chain(each(top.get("loaded_tools"))).chain(later_tools) {
         for function in each(tool.get("tools")).chain([fields(tool.get("function")), tool]) {
             objects.extend(["parameters", "input_schema"].map(|key| function.get(key).copied()));
         }

@@ -6,6 +6,7 @@
 
 use super::call_format::Support;
 use super::message::CallShape;
+use super::prefix::{late_systems, without_late_systems};
 use super::{CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, template_variables};
 use crate::InputError;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -42,7 +43,9 @@ struct Layout {
 enum System {
     #[default]
     AsGiven,
-    /// Those that open the conversation are joined, and the others become the user's.
+    /// Only those that open the conversation stay what they are.
+    NoneLate,
+    /// And those are joined, as is each run of the user's messages.
     OnlyFirst,
     None,
 }
@@ -72,6 +75,9 @@ impl Renderer<'_> {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools) {
                 Ok(text) => {
                     let mut lost = unmarked(&text, &parts, &stem);
+                    if layout.system == System::AsGiven {
+                        lost.extend(moved_forward(&text, &parts, &stem, messages));
+                    }
                     // A template that repeats a call's name must not be left with our number in it.
                     if !layout.has_preambles_apart && text.contains(PLACE) {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
@@ -83,7 +89,7 @@ impl Renderer<'_> {
                     (leaves_out(first, messages), layout.showing(&lost, messages))
                 }
                 // Some templates refuse a system message, or a second one, or two turns of one speaker. Agents send all three.
-                Err(objection @ InputError::Chat { .. }) => (objection, layout.with_fewer_systems()),
+                Err(objection @ InputError::Chat { .. }) => (objection, layout.with_fewer_systems(messages)),
                 Err(error) => return Err(error),
             };
             let refusal = first_refusal.get_or_insert(refusal);
@@ -130,6 +136,9 @@ impl Renderer<'_> {
             }
         }
         if layout.system != System::AsGiven {
+            messages = without_late_systems(messages);
+        }
+        if matches!(layout.system, System::OnlyFirst | System::None) {
             messages = alternating(&messages, layout.system == System::OnlyFirst);
         }
         let mut variables = self.chat.chat_template_kwargs.clone();
@@ -162,12 +171,13 @@ impl Layout {
                 Part::Tool => next.describes_tools = true,
             }
         }
-        if next == *self { self.with_fewer_systems() } else { Some(next) }
+        if next == *self { self.with_fewer_systems(messages) } else { Some(next) }
     }
 
-    fn with_fewer_systems(&self) -> Option<Layout> {
+    fn with_fewer_systems(&self, messages: &[ChatMessage]) -> Option<Layout> {
         let system = match self.system {
-            System::AsGiven => System::OnlyFirst,
+            System::AsGiven if late_systems(messages).next().is_some() => System::NoneLate,
+            System::AsGiven | System::NoneLate => System::OnlyFirst,
             System::OnlyFirst => System::None,
             System::None => return None,
         };
@@ -199,10 +209,28 @@ fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessag
     (messages, tools, parts)
 }
 
+/// The numbers of the marks in `text`, in their order there.
+fn marks_in(text: &str, stem: &str) -> impl Iterator<Item = usize> {
+    text.split(stem).skip(1).filter_map(|rest| rest.get(..MARK_DIGITS)?.parse().ok())
+}
+
+/// A late system message that `text` has before something that was said earlier. All after it would have to be computed again.
+fn moved_forward(text: &str, parts: &[Part], stem: &str, messages: &[ChatMessage]) -> Option<Part> {
+    let (late, mut latest) = (BTreeSet::from_iter(late_systems(messages)), None);
+    for number in marks_in(text, stem) {
+        let Some(&Part::Text(index)) = parts.get(number) else { continue };
+        if late.contains(&index) {
+            latest = latest.max(Some(index));
+        } else if !messages[index].is_system() && latest > Some(index) {
+            return latest.map(Part::Text);
+        }
+    }
+    None
+}
+
 /// The parts whose marks are not in `text`.
 fn unmarked(text: &str, parts: &[Part], stem: &str) -> Vec<Part> {
-    let numbers = text.split(stem).skip(1).filter_map(|rest| rest.get(..MARK_DIGITS)?.parse().ok());
-    let shown: BTreeSet<usize> = numbers.collect();
+    let shown = BTreeSet::from_iter(marks_in(text, stem));
     parts.iter().enumerate().filter(|(number, _)| !shown.contains(number)).map(|(_, &part)| part).collect()
 }
 

@@ -228,6 +228,11 @@ impl TryFrom<Value> for Tool {
 }
 
 impl Tool {
+    /// One line of JSON that tells a model of it.
+    pub fn definition(&self) -> String {
+        Json::from(self.to_json()).spaced()
+    }
+
     pub(super) fn to_json(&self) -> Value {
         let Tool { name, description, parameters, .. } = self;
         json!({"type": "function", "function": {"name": name, "description": description, "parameters": parameters}})

@@ -8,6 +8,7 @@ mod json;
 mod layout;
 mod message;
 pub(crate) mod parameter;
+mod prefix;
 mod probe;
 mod reader;
 mod template;
@@ -40,6 +41,9 @@ pub struct Chat {
     pub messages: Vec<ChatMessage>,
     /// What the assistant may call.
     pub tools: Vec<Tool>,
+    /// It may call these too, but the template does not list them. A message shows their [definitions](Tool::definition), so that
+    /// adding one changes nothing before that message.
+    pub loaded_tools: Vec<Tool>,
     /// Whether it must call one.
     pub tool_choice: ToolChoice,
     /// Whether one turn may hold several calls.
@@ -59,6 +63,7 @@ impl Default for Chat {
         Chat {
             messages: Vec::new(),
             tools: Vec::new(),
+            loaded_tools: Vec::new(),
             tool_choice: ToolChoice::Auto,
             parallel_tool_calls: true,
             response_format: ResponseFormat::Text,
@@ -93,7 +98,7 @@ impl Chat {
 
     /// The tools that `tool_choice` leaves.
     pub fn callable_tools(&self) -> impl Iterator<Item = &Tool> + Clone {
-        self.tools.iter().filter(|tool| match &self.tool_choice {
+        self.tools.iter().chain(&self.loaded_tools).filter(|tool| match &self.tool_choice {
             ToolChoice::None => false,
             ToolChoice::Auto | ToolChoice::Required => true,
             ToolChoice::Named(name) => *name == tool.name,
@@ -128,7 +133,9 @@ impl Chat {
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
         let renderer =
             Renderer { chat: self, template, thoughts, calls: calls.as_ref().or(of_harmony.as_ref()) };
-        let mut text = renderer.render(&number_calls(earlier))?;
+        let mut earlier = number_calls(earlier);
+        prefix::drop_billing_lines(&mut earlier);
+        let mut text = renderer.render(&earlier)?;
         let start = match begun {
             Some(begun) => thoughts.resume(&mut text, begun),
             None => thoughts.start_after(&text),
@@ -138,7 +145,9 @@ impl Chat {
 
     /// `None` if the conversation has no tools, or if its calls are harmony's messages.
     fn call_format(&self, template: &ChatTemplate, thoughts: ThoughtFormat) -> Option<CallFormat> {
-        let has_tools = !self.tools.is_empty() || self.messages.iter().any(|it| !it.tool_calls.is_empty());
+        let has_tools = !self.tools.is_empty()
+            || !self.loaded_tools.is_empty()
+            || self.messages.iter().any(|it| !it.tool_calls.is_empty());
         (has_tools && thoughts != ThoughtFormat::Harmony)
             .then(|| probe::call_format(template).unwrap_or_else(|| probe::taught_format(template)))
     }

@@ -55,6 +55,13 @@ pub(crate) enum Start {
     InAnswer,
 }
 
+impl ChatTemplate {
+    /// Whether its model thinks aloud before it answers.
+    pub fn has_thoughts(&self) -> bool {
+        ThoughtFormat::of_template(self) != ThoughtFormat::None
+    }
+}
+
 impl ThoughtFormat {
     pub fn of_template(template: &ChatTemplate) -> ThoughtFormat {
         if template.source.contains(harmony::THOUGHTS) {
