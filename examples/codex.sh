@@ -6,4 +6,4 @@ models=$(curl --silent --show-error --fail "$gateway/v1/models")
 model=$(printf %s "$models" | python3 -c 'import json, sys; print(json.load(sys.stdin)["data"][0]["id"])')
 
 exec codex --model "$model" -c model_provider=relay \
-    -c "model_providers.relay={name='Relay Chain', base_url='$gateway/v1', stream_idle_timeout_ms=3600000}" "$@"
+    -c "model_providers.relay={name='Relay Chain', base_url='$gateway/v1'}" "$@"

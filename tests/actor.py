@@ -26,6 +26,9 @@ CALLS = {
     "vault__open_door": {"room": "cellar"},
     "exec_command": {"cmd": "cat secret.txt"},
     "bash": {"command": "cat secret.txt"},
+    "Bash": {"command": "cat secret.txt", "description": "Read it"},
+    "exec": {"input": 'text(await tools.exec_command({cmd: "cat secret.txt"}))\n'},
+    "tool_search": {"query": "secret"},
 }
 SCRIPTS = {
     "greet": GREETING,
@@ -39,13 +42,14 @@ SCRIPTS = {
 TEMPLATE = """\
 {% set cue = namespace(name="greet") %}
 {% for tool in tools %}tool: {{ tool.function | tojson }}
-{% if tool.function.name in CALLS %}{% set cue.name = tool.function.name %}{% endif %}
+{% if tool.function.name in CALLS and (tool.function.name != "tool_search" or cue.name == "greet") %}{% set cue.name = tool.function.name %}{% endif %}
 {% endfor %}
 {% for message in messages %}{{ message.role }}: {% if message.reasoning_content %}<think>{{ message.reasoning_content }}</think>{% endif %}{{ message.content }}
 {%- for call in message.tool_calls %}<tool_call>
 {{ call.function | tojson }}
 </tool_call>{% endfor %}<|end|>
 {%- if message.role == "tool" %}{% set cue.name = "report" if "SECRET" in message.content else "greet" %}{% endif %}
+{%- if message.role in ["tool", "system"] and '"name": "read_secret"' in message.content %}{% set cue.name = "read_secret" %}{% endif %}
 {%- if message.role == "user" and "lanternfish" in message.content %}{% set cue.name = "essay" %}{% endif %}
 {%- if message.role == "user" and "hello.py" in message.content %}{% set cue.name = "edit" %}{% endif %}
 {%- endfor %}
@@ -71,7 +75,7 @@ def write_actor(folder, blocks=8):
 
     flags = {"special": True, "single_word": False, "lstrip": False, "rstrip": False, "normalized": False}
     files = {
-        "config.json": json.loads((folder / "config.json").read_text()) | {"vocab_size": len(ids), "max_position_embeddings": 65536},
+        "config.json": json.loads((folder / "config.json").read_text()) | {"vocab_size": len(ids), "max_position_embeddings": 131072},
         "tokenizer.json": {
             "model": {"type": "BPE", "vocab": ids, "merges": [], "byte_fallback": True},
             "added_tokens": [{"id": ids[text], "content": text, **flags} for text in controls],

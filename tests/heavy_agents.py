@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from actor import REPORT, SECRET
-from harness import EXAMPLES
+from harness import EXAMPLES, Swarm
 
 AGENTS = Path(os.environ["AGENTS"])
 # The tiny model is slow to read 40,000 tokens of instructions.
@@ -32,6 +32,18 @@ def run(actor, tmp_path):
 
     run.project = project
     return run
+
+
+def test_claude_code_runs_a_command_and_reads_its_output(run):
+    assert "".join(REPORT) in run(EXAMPLES / "claude_code.sh", "--print", "What is the secret?")
+
+
+@pytest.mark.parametrize("model", [[], ["--model", "gpt-5.5"]], ids=str)
+def test_codex_does_so_with_the_tools_that_it_has_for_the_models_of_its_catalogue(run, actor_folder, model):
+    with Swarm(actor_folder) as swarm:
+        swarm.serve("0..8")
+        provider = f"model_providers.relay={{name='Relay Chain', base_url='{swarm.gateway('--model-alias *').url}/v1'}}"
+        assert "".join(REPORT) in run("codex", *model, "-c", "model_provider=relay", "-c", provider, "exec", "What is the secret?")
 
 
 def test_codex_runs_a_command_and_reads_its_output(run):

@@ -94,7 +94,7 @@ def said(**fields):
         ("responses", "input.text", {"input": [{"role": "user", "text": "Hi"}]}),
         ("messages", "messages.tool_calls", said(tool_calls=[CALL])),
         ("messages", "tools.input_examples", {"tools": [{"name": "f", "input_schema": {}, "input_examples": [{"a": 1}]}]}),
-        ("responses", "text.verbosity", {"text": {"verbosity": "low"}}),
+        ("responses", "text.verbosity", {"text": {"verbosity": "lowest"}}),
         ("responses", "reasoning.max_tokens", {"reasoning": {"max_tokens": 5}}),
         ("responses", "text", {"text": "short"}),
         ("responses", "prompt", {"prompt": {"id": "pmpt_1"}}),

@@ -19,6 +19,7 @@ use crate::options::Options;
 use crate::response_store::ResponseStore;
 use crate::served::Served;
 use crate::server::Standing;
+use crate::session::retries::Retries;
 use crate::surveyor::Surveyor;
 
 pub struct App {
@@ -31,6 +32,7 @@ pub struct App {
     pub growth_of_streams: Growth,
     pub lanes: Lanes,
     pub responses: ResponseStore,
+    pub retries: Retries,
     pub surveyor: Surveyor,
     pub directory: Directory,
     pub invitation: Invitation,

@@ -26,12 +26,15 @@ pub struct ApiError {
     retry_after: Option<Duration>,
     /// What the swarm's KV caches can hold of a session, if that is why it was refused.
     pub most_positions: Option<u32>,
+    /// The tokens that a request needs and the most that fit, if it is too long and those are known.
+    excess: Option<[u32; 2]>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> ApiError {
         let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY_LATER);
-        ApiError { status, code, message: shortened(message), param: None, retry_after, most_positions: None }
+        let message = shortened(message);
+        ApiError { status, code, message, param: None, retry_after, most_positions: None, excess: None }
     }
 
     pub fn bad_field(field: impl Display, problem: impl Display) -> ApiError {
@@ -73,6 +76,11 @@ impl ApiError {
         ApiError { code, ..self }
     }
 
+    /// It needs so many `tokens`, and only the `most` fit.
+    pub fn beyond(self, tokens: usize, most: u32) -> ApiError {
+        ApiError { excess: Some([tokens as u32, most]), ..self }
+    }
+
     pub fn envelope(&self) -> Value {
         let kind = if self.status.is_client_error() { "invalid_request_error" } else { "server_error" };
         json!({"error": {"message": self.message, "type": kind, "param": self.param, "code": self.code}})
@@ -94,6 +102,12 @@ impl ApiError {
         };
         let mut envelope = self.envelope();
         (envelope["type"], envelope["error"]["type"]) = ("error".into(), kind.into());
+        // Claude Code shortens its conversation only on these words.
+        if self.code == "context_length_exceeded" {
+            let sizes = self.excess.map(|[tokens, most]| format!(" {tokens} tokens > {most} maximum;"));
+            envelope["error"]["message"] =
+                format!("prompt is too long:{} {}", sizes.unwrap_or_default(), self.message).into();
+        }
         envelope
     }
 }
@@ -115,8 +129,9 @@ impl From<GenerateError> for ApiError {
     fn from(error: GenerateError) -> ApiError {
         match error {
             GenerateError::Input(_) => ApiError::new(StatusCode::BAD_REQUEST, "bad_input", error),
-            GenerateError::TooLarge { most_positions, .. } => ApiError {
+            GenerateError::TooLarge { positions, most_positions, .. } => ApiError {
                 most_positions: Some(most_positions),
+                excess: Some([positions, most_positions]),
                 ..ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", error)
             },
             GenerateError::Busy { retry_after, .. } | GenerateError::Overwhelmed { retry_after } => {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 
 pub const MOST_BODY_BYTES: usize = 2 << 20;
+/// With its attachments, which are dropped as soon as it is parsed. This is Anthropic's limit, to which agents keep.
+pub const MOST_BYTES_WITH_ATTACHMENTS: usize = 32 << 20;
 
 pub struct Lanes {
     pub small: Arc<Semaphore>,

@@ -36,9 +36,7 @@ pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
             "a turn that is continued cannot also be begun",
         ));
     }
-    if let Some(effort) = fields.take("reasoning_effort")? {
-        chat.chat_template_kwargs.insert("reasoning_effort".into(), Value::String(effort));
-    }
+    order::set_effort(&mut chat, fields.take("reasoning_effort")?);
     Ok(chat)
 }
 

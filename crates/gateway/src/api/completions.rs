@@ -31,6 +31,10 @@ impl Reply for Completion {
         let longest = prompts.iter().map(Vec::len).max().unwrap_or(0) as u32;
         let room = served.model.info().context.saturating_sub(longest);
         let max_tokens = max_tokens.unwrap_or(if is_cut_to_fit { room } else { COMPLETION_TOKENS });
+        // A chat's way to ask for none.
+        if fields.peek("logprobs") == Some(&false.into()) {
+            fields.take::<bool>("logprobs")?;
+        }
         let (logprobs, echo) = (fields.within("logprobs", 0..=order::MOST_LOGPROBS)?, fields.flag("echo")?);
         // Scoring a prompt is work enough, with no token to follow.
         let limit = max_tokens.max((echo && logprobs.is_some()).into());

@@ -2,7 +2,7 @@
 
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use relay_model::{Pooler, Pooling};
+use relay_model::{Model, Pooler, Pooling};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -14,22 +14,42 @@ use crate::session::{Caller, batch};
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Encoding {
+pub enum Encoding {
     #[default]
     Float,
     Base64,
 }
 
 pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
+    let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
+    let prompts = |fields: &mut Fields, model: &Model| order::prompts(fields, "input", model);
+    answer(caller, fields, encoding, prompts, |embeddings, tokens| {
+        let entry =
+            |(index, embedding)| json!({"object": "embedding", "index": index, "embedding": embedding});
+        let mut answer =
+            json!({"object": "list", "usage": {"prompt_tokens": tokens, "total_tokens": tokens}});
+        answer["data"] = embeddings.into_iter().enumerate().map(entry).collect();
+        answer
+    })
+    .await
+}
+
+/// Embeds the `prompts` of a request. `write` makes the answer from their embeddings, and the number of their tokens.
+pub async fn answer(
+    caller: Caller,
+    mut fields: Fields,
+    encoding: Encoding,
+    prompts: fn(&mut Fields, &Model) -> Result<Vec<Vec<u32>>, ApiError>,
+    write: impl FnOnce(Vec<Value>, usize) -> Value,
+) -> Result<Response, ApiError> {
     let model = caller.model().clone();
     let (blocks, width) = (model.info().blocks, model.info().width);
-    let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
     let (pooling, verify) = (fields.take::<Pooling>("pooling")?.unwrap_or_default(), fields.take("verify")?);
     if fields.take::<usize>("dimensions")?.is_some_and(|dimensions| dimensions != width) {
         return Err(ApiError::bad_field("dimensions", format_args!("this model's embeddings have {width}")));
     }
     let (prompts, ignored) =
-        super::read(&caller, fields, |fields, served| order::prompts(fields, "input", &served.model)).await?;
+        super::read(&caller, fields, move |fields, served| prompts(fields, &served.model)).await?;
     let tokens: usize = prompts.iter().map(Vec::len).sum();
     // Each number is summed, and then is either a JSON value or a few bytes of text.
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
@@ -46,17 +66,12 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     .await?;
 
     let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
-    let entry = |(index, embedding): (usize, Vec<f32>)| {
-        let embedding: Value = match encoding {
-            Encoding::Float => embedding.into(),
-            Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
-        };
-        json!({"object": "embedding", "index": index, "embedding": embedding})
+    let encode = |embedding: Vec<f32>| match encoding {
+        Encoding::Float => embedding.into(),
+        Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
     };
-    let data: Value = embeddings.into_iter().enumerate().map(entry).collect();
-    let usage = json!({"prompt_tokens": tokens, "total_tokens": tokens});
-    let mut answer = json!({"object": "list", "model": model.info().name, "usage": usage});
-    answer["data"] = data;
+    let mut answer = write(embeddings.into_iter().map(encode).collect(), tokens);
+    answer["model"] = model.info().name.as_str().into();
     unverified.add_to(&mut answer);
     Ok(ignored.tell(Answer::new(&answer, charge)))
 }

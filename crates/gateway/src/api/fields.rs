@@ -8,11 +8,12 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::{attachments, surrogates};
 use crate::error::ApiError;
 
 /// Fields that shape an answer with OpenAI, Anthropic, vLLM, llama.cpp or transformers, each with the values that
-/// change nothing. Some endpoints here obey some of them; none may ignore one.
-const UNSUPPORTED: [(&str, &str); 8] = [
+/// change nothing, beside empty ones. Some endpoints here obey some of them; none may ignore one.
+const UNSUPPORTED: [(&str, &str); 7] = [
     (
         "n best_of num_beams num_return_sequences typical_p typ_p tfs tfs_z repeat_penalty length_penalty \
          encoder_repetition_penalty guidance_scale",
@@ -35,8 +36,9 @@ const UNSUPPORTED: [(&str, &str); 8] = [
          chat_template documents mcp_servers structural_tag prompt_embeds images image_data multimodal_data \
          adapter adapters adapter_id adapter_name adapter_names adapter_path active_adapter lora_id lora_name lora_path \
          lora_request inputs_embeds input_embeds input_ids prompt_token_ids attention_mask position_ids past_key_values \
-         prompt_name instruction",
-        r#"["", [], {}]"#,
+         prompt_name instruction prompt_logprobs previous_response_id conversation audio web_search_options layer layers \
+         block blocks final_norm pooling pooling_type output_dimension output_dimensionality",
+        "[]",
     ),
     (
         "tool_choice function_call response_format modalities",
@@ -44,11 +46,6 @@ const UNSUPPORTED: [(&str, &str); 8] = [
     ),
     ("n_predict max_new_tokens max_length truncate_prompt_tokens", "[-1]"),
     ("embd_normalize", "[2]"),
-    (
-        "prompt_logprobs previous_response_id conversation audio web_search_options layer layers block blocks \
-         final_norm pooling pooling_type output_dimension output_dimensionality",
-        "[]",
-    ),
 ];
 
 /// Likewise, but these change nothing where no text is generated, and clients send them to `/tokenize` too. They are what
@@ -60,7 +57,7 @@ const SETTINGS: [(&str, &str); 7] = [
          extra_body format response_schema regex ebnf stop_strings stop_words sequence_bias suppress_tokens \
          bad_words_ids eos_token_id system_prompt input_prefix input_suffix stop_sequence stop_regex banned_strings \
          banned_tokens task_budget",
-        r#"["", [], {}, "none", {"type": "disabled"}]"#,
+        r#"["none", {"type": "disabled"}, {"type": "text"}]"#,
     ),
     (
         "max_tokens max_completion_tokens max_output_tokens max_tokens_to_sample num_predict max_gen_len \
@@ -79,6 +76,12 @@ const SETTINGS: [(&str, &str); 7] = [
     ("verbosity", r#"["medium"]"#),
 ];
 
+/// Objects of further settings. One asks for nothing if none of those does.
+const WRAPPERS: &str =
+    "options parameters generation_config sampling_params inference_config extra_body text output_config";
+/// Elsewhere `false` asks for nothing, unless the tables allow `true`.
+const ON_UNLESS_FALSE: &str = "enable_thinking think thinking reasoning temperature temp final_norm pooling";
+
 pub struct Fields {
     values: Map<String, Value>,
     /// The request's turn to be read. It lasts as long as the reading, even if the caller hangs up.
@@ -89,7 +92,8 @@ pub struct Fields {
 
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Fields, ApiError> {
-        Fields::reread(&relay_model::keep_numbers(body))
+        let mut fields = Fields::reread(&relay_model::keep_numbers(&surrogates::mend(body)))?;
+        attachments::replace(&mut fields.values).map(|()| fields)
     }
 
     /// For a body whose numbers have been kept already.
@@ -118,10 +122,16 @@ impl Fields {
         self.values.iter()
     }
 
-    /// A field that is null counts as left out.
+    /// A field that is null counts as left out. So does an [empty](is_empty) one, unless that is a `T`.
     pub fn take<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>, ApiError> {
+        self.take_as(name, name)
+    }
+
+    fn take_as<T: DeserializeOwned>(&mut self, name: &str, blamed: &str) -> Result<Option<T>, ApiError> {
         let value = self.values.shift_remove(name).unwrap_or_default();
-        serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
+        let is_empty = is_empty(&value);
+        serde_json::from_value(value)
+            .or_else(|error| if is_empty { Ok(None) } else { Err(ApiError::bad_field(blamed, error)) })
     }
 
     /// Takes `key` from the object in the field `name`. Its other keys stay behind as fields, such as `text.verbosity`.
@@ -133,8 +143,7 @@ impl Fields {
         for (key, value) in self.take::<Map<String, Value>>(name)?.unwrap_or_default() {
             self.put(&format!("{name}.{key}"), value);
         }
-        let value = self.values.shift_remove(&format!("{name}.{key}")).unwrap_or_default();
-        serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
+        self.take_as(&format!("{name}.{key}"), name)
     }
 
     /// Sets a field, for an endpoint that first rewrites its request.
@@ -192,7 +201,7 @@ impl Fields {
 
     fn refuse(&self, table: &Table) -> Result<(), ApiError> {
         let matters = |(name, value): &(&String, &Value)| {
-            !value.is_null() && neutral_values(table, name).is_some_and(|neutral| !is_among(value, neutral))
+            neutral_values(table, name).is_some_and(|neutral| !asks_for_nothing(name, value, neutral))
         };
         match self.values.iter().find(matters) {
             Some((name, _)) => Err(ApiError::unsupported(name)),
@@ -206,9 +215,12 @@ type Table = [(&'static str, &'static str)];
 
 /// `maxTokens` and `reasoning.max_tokens` are found under `max_tokens`.
 fn neutral_values(table: &Table, name: &str) -> Option<&'static str> {
+    table.iter().find(|(names, _)| is_spelling_of_any(name, names)).map(|&(_, neutral)| neutral)
+}
+
+fn is_spelling_of_any(name: &str, names: &str) -> bool {
     let name = name.rsplit_once('.').map_or(name, |(_, key)| key);
-    let lists_it = |names: &str| names.split(' ').any(|known| is_spelling_of(name, known));
-    table.iter().find(|(names, _)| lists_it(names)).map(|&(_, neutral)| neutral)
+    names.split(' ').any(|known| is_spelling_of(name, known))
 }
 
 pub fn is_spelling_of(name: &str, known: &str) -> bool {
@@ -223,6 +235,31 @@ pub fn says_nothing(value: &Value) -> bool {
         Value::Array(items) => items.is_empty(),
         Value::Object(fields) => fields.is_empty(),
         other => other.is_null() || other == false || other == "",
+    }
+}
+
+/// Whether it is null, an empty text or list, or an object of only such values.
+pub fn is_empty(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.is_empty(),
+        Value::Object(fields) => fields.values().all(is_empty),
+        other => other.is_null() || other == "",
+    }
+}
+
+/// `neutral` is what the tables have for the field `name`.
+fn asks_for_nothing(name: &str, value: &Value, neutral: &str) -> bool {
+    let is_idle = |(key, value): (&String, &Value)| {
+        let neutral = neutral_values(&UNSUPPORTED, key).or(neutral_values(&SETTINGS, key));
+        is_empty(value) || neutral.is_some_and(|neutral| asks_for_nothing(key, value, neutral))
+    };
+    match value {
+        _ if is_among(value, neutral) => true,
+        // With no options, it asks for a search all the same.
+        Value::Object(_) if is_spelling_of(name, "web_search_options") => false,
+        Value::Object(members) if is_spelling_of_any(name, WRAPPERS) => members.iter().all(is_idle),
+        Value::Bool(false) => !is_among(&true.into(), neutral) && !is_spelling_of_any(name, ON_UNLESS_FALSE),
+        _ => is_empty(value),
     }
 }
 

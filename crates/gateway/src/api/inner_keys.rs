@@ -32,6 +32,17 @@ const CALL_ITEM: Kind = Kind {
     refused: "",
     stand_ins: ("arguments", "args input parameters content"),
 };
+const CUSTOM_CALL_ITEM: Kind = Kind {
+    known: "type id status call_id name namespace input",
+    refused: "",
+    stand_ins: ("input", "arguments args content"),
+};
+/// Items and parts that an agent writes to change its tools or its settings, or to pass a message on.
+const OF_AN_AGENT: Kind = Kind {
+    known: "type id status call_id role execution arguments tools tool tool_name reasoning author content",
+    refused: "",
+    stand_ins: ("type", ""),
+};
 const RESULT_ITEM: Kind = Kind {
     known: "type id status call_id output",
     refused: "image image_url",
@@ -60,7 +71,7 @@ const CALL: Kind = Kind { known: "type id index function name", refused: "", sta
 const FUNCTION: Kind =
     Kind { known: "index name arguments", refused: "", stand_ins: ("arguments", "args input parameters") };
 const TOOL: Kind = Kind {
-    known: "type function name description parameters input_schema strict tools external_web_access",
+    known: "type function name description parameters input_schema strict tools external_web_access defer_loading execution",
     refused: "input_examples",
     stand_ins: ("parameters", "schema json_schema parameters_json_schema params args arguments"),
 };
@@ -107,7 +118,7 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
                 if key == "function" && !says_nothing(&value[key]) {
                     names.insert(format!("{field}.{key}"));
                 }
-                walk(value, kind, field, names)?
+                walk(value, if *kind == OF_AN_AGENT { &TOOL } else { kind }, field, names)?
             }
             _ => {}
         }
@@ -126,6 +137,7 @@ fn is_overruled(key: &str, tool: &Map<String, Value>) -> bool {
     let read = match key {
         "tools" => return !is("namespace"),
         "external_web_access" => return !is("web_search"),
+        "execution" => return !is("tool_search"),
         "function" | "parameters" | "input_schema" | "strict" if is("namespace") => return true,
         "description" if is("namespace") => return !tool[key].is_string(),
         "name" if is("function") => inner(key),
@@ -142,7 +154,11 @@ impl Kind {
         let is_item = *self == MESSAGE && field == "input";
         match name {
             "function_call" if is_item => &CALL_ITEM,
-            "function_call_output" if is_item => &RESULT_ITEM,
+            "custom_tool_call" if is_item => &CUSTOM_CALL_ITEM,
+            "function_call_output" | "custom_tool_call_output" if is_item => &RESULT_ITEM,
+            "additional_tools" | "tool_search_call" | "tool_search_output" if is_item => &OF_AN_AGENT,
+            "configuration_update" | "agent_message" if is_item => &OF_AN_AGENT,
+            "tool_reference" | "tool_addition" | "tool_removal" if *self == PART => &OF_AN_AGENT,
             "reasoning" if is_item => &THOUGHTS_ITEM,
             "thinking" if *self == PART => &THOUGHTS_PART,
             "redacted_thinking" if *self == PART => &REDACTED_PART,

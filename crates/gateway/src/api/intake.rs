@@ -16,10 +16,11 @@ use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use super::Fields;
+use super::attachments::OtherBytes;
 use crate::app::App;
 use crate::budget::{Charge, VALUE_BYTES};
 use crate::error::ApiError;
-use crate::lanes::{Lanes, MOST_BODY_BYTES};
+use crate::lanes::{Lanes, MOST_BODY_BYTES, MOST_BYTES_WITH_ATTACHMENTS};
 
 /// For all of a body: the largest needs 140 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -56,6 +57,11 @@ impl FromRequest<Arc<App>> for Fields {
             drop(fields);
             fields = parse_in(with_schemas).await?;
         }
+        if body.len() > MOST_BODY_BYTES {
+            charge.settle(
+                Some(fields.to_body().len()).filter(|&it| it <= MOST_BODY_BYTES).ok_or_else(too_long)?,
+            );
+        }
         // Some of it is kept, as a prompt's ids or a schema.
         charge.add(fields.iter().map(|(_, value)| count_values(value)).sum::<usize>() * VALUE_BYTES)?;
         Ok(fields)
@@ -63,17 +69,26 @@ impl FromRequest<Arc<App>> for Fields {
 }
 
 async fn receive(body: Body, charge: &Charge) -> Result<Vec<u8>, ApiError> {
-    let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
+    let (mut pieces, mut bytes, mut other_bytes) =
+        (body.into_data_stream(), Vec::new(), OtherBytes::default());
     while let Some(piece) = pieces.next().await {
         let piece = piece.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, "bad_input", error))?;
-        if bytes.len() + piece.len() > MOST_BODY_BYTES {
-            let advice = format!("a body may have up to {MOST_BODY_BYTES} bytes");
-            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "bad_input", advice));
+        if other_bytes.add(&piece) > MOST_BODY_BYTES
+            || bytes.len() + piece.len() > MOST_BYTES_WITH_ATTACHMENTS
+        {
+            return Err(too_long());
         }
         charge.add(piece.len())?;
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes)
+}
+
+fn too_long() -> ApiError {
+    let advice = format!(
+        "a body may have up to {MOST_BODY_BYTES} bytes, or {MOST_BYTES_WITH_ATTACHMENTS} with its attachments"
+    );
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "bad_input", advice)
 }
 
 pub fn count_values(json: &Value) -> usize {

@@ -3,13 +3,16 @@
 //! Those that generate text read their request into one [`Order`](crate::generation::Order), with the help of
 //! `order.rs`, and `reply.rs` runs it.
 
+mod attachments;
 mod chat;
 mod completions;
+mod custom_tool;
 mod embeddings;
 mod fields;
 mod hidden_states;
 mod inner_keys;
 mod intake;
+mod loaded_tools;
 mod messages;
 mod models;
 mod ollama;
@@ -17,7 +20,9 @@ mod order;
 mod output;
 mod reply;
 mod responses;
+mod slow_answer;
 mod stream_share;
+mod surrogates;
 mod tokens;
 
 use std::io;

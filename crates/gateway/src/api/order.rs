@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{AnswerFormat, Chat, InputError, Model, Sampling};
+use relay_model::{AnswerFormat, Chat, ChatMessage, InputError, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -57,12 +57,23 @@ enum Stop {
 impl Prompt {
     /// Its token ids, which the model can prefill. `add_start` puts the model's start token before a text.
     pub fn encode(self, model: &Model, field: &'static str, add_start: bool) -> Result<Vec<u32>, ApiError> {
-        let ids = match self {
+        self.encode_up_to(model, field, add_start, u32::MAX)
+    }
+
+    fn encode_up_to(
+        self,
+        model: &Model,
+        field: &'static str,
+        add_start: bool,
+        most: u32,
+    ) -> Result<Vec<u32>, ApiError> {
+        let mut ids = match self {
             Prompt::Text(text) => {
                 model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?
             }
             Prompt::Ids(ids) => ids,
         };
+        ids.truncate(most as usize);
         check_length(model, (&ids, field), (1, field))?;
         Ok(ids)
     }
@@ -70,6 +81,16 @@ impl Prompt {
 
 /// One prompt or several, as token ids.
 pub fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Result<Vec<Vec<u32>>, ApiError> {
+    prompts_cut_to(fields, field, model, u32::MAX)
+}
+
+/// The same, with at `most` so many tokens of each.
+pub fn prompts_cut_to(
+    fields: &mut Fields,
+    field: &'static str,
+    model: &Model,
+    most: u32,
+) -> Result<Vec<Vec<u32>>, ApiError> {
     let prompts = match fields.require(field)? {
         Prompts::One(prompt) => vec![prompt],
         Prompts::Many(prompts) => prompts,
@@ -78,7 +99,7 @@ pub fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Resul
         return Err(ApiError::bad_field(field, format_args!("give at most {MOST_CHOICES}")));
     }
     let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
-    prompts.into_iter().map(|prompt| prompt.encode(model, field, add_start)).collect()
+    prompts.into_iter().map(|prompt| prompt.encode_up_to(model, field, add_start, most)).collect()
 }
 
 /// `n`, for so many prompts.
@@ -112,7 +133,7 @@ pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> 
         InputError::TooLong { prompt: length, context, .. } => {
             let field = if length < context as usize { limit.1 } else { prompt.1 };
             // Agents look for this code, and shorten their conversation when they see it.
-            ApiError::bad_field(field, error).with_code("context_length_exceeded")
+            ApiError::bad_field(field, error).with_code("context_length_exceeded").beyond(length, context)
         }
         _ => ApiError::bad_field(prompt.1, error),
     })
@@ -185,6 +206,18 @@ pub fn set_thinking(chat: &mut Chat, is_wanted: bool) {
     }
 }
 
+/// Gives the template an effort, unless that is empty.
+pub fn set_effort(chat: &mut Chat, effort: Option<String>) {
+    if let Some(effort) = effort.filter(|effort| !effort.is_empty()) {
+        chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
+    }
+}
+
+/// What the model is told where a conversation changes its effort. A template would write that at the prompt's start.
+pub fn change_of_effort(effort: &str) -> ChatMessage {
+    ChatMessage::new("system", format!("Reasoning: {effort}"))
+}
+
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.
 pub fn common(
     fields: &mut Fields,
@@ -243,7 +276,7 @@ fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
 pub fn stops(fields: &mut Fields, field: &'static str) -> Result<Vec<String>, ApiError> {
     let stops = match fields.take(field)? {
         None => Vec::new(),
-        Some(Stop::One(stop)) => vec![stop],
+        Some(Stop::One(stop)) => Vec::from_iter(Some(stop).filter(|stop| !stop.is_empty())),
         Some(Stop::Many(stops)) => stops,
     };
     if stops.len() > MOST_STOPS || stops.iter().any(|stop| !(1..=LONGEST_STOP).contains(&stop.len())) {

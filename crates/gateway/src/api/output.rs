@@ -73,6 +73,22 @@ impl Output {
         changes
     }
 
+    /// Adds nothing to the last item. If there is none yet, it opens the one that is likely to be first.
+    pub fn add_nothing(&mut self, may_think: bool) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if self.items.is_empty() {
+            self.open(if may_think { Item::Thoughts } else { Item::Text }(String::new()), &mut changes);
+        }
+        let index = self.items.len() - 1;
+        let more = match self.items[index] {
+            Item::Thoughts(_) => Change::MoreThoughts,
+            Item::Text(_) => Change::MoreText,
+            Item::Call(_) => Change::MoreArguments,
+        };
+        changes.push(more(index, String::new()));
+        changes
+    }
+
     /// Adds `more` to the last item, after opening `empty` if that is of another kind. Gives the item's index.
     fn add_words(&mut self, empty: Item, more: &str, changes: &mut Vec<Change>) -> usize {
         if self.items.last().map(discriminant) != Some(discriminant(&empty)) {

@@ -1,8 +1,10 @@
 //! Runs an order, and sends its answer whole or as a stream.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::response::sse::Event;
@@ -14,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::stream_share::StreamShare;
-use super::{Answer, Fields};
+use super::{Answer, Fields, slow_answer};
 use crate::app::App;
 use crate::budget::{FREE_BYTES, VALUE_BYTES};
 use crate::error::ApiError;
@@ -23,7 +25,12 @@ use crate::served::Served;
 use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
-const KEEP_ALIVE: Duration = Duration::from_secs(3);
+pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
+/// Agents count only the events that their API defines. A stream that has had none for this long gets one that says nothing.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(8);
+/// Without these, nginx and proxies that compress hold a body back until they have some kilobytes of it.
+pub const UNBUFFERED: [(&str, &str); 2] =
+    [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
 /// A stream begins within 30 s, even with no chain. A session that is refused is told so before this, and that is then a status.
 const LATEST_START: Duration = Duration::from_millis(29_500);
 /// What a token, or one of its alternatives, takes while its answer grows, and again as text.
@@ -47,6 +54,8 @@ pub trait Reply: Sized + Send + 'static {
     const ARGUMENTS: Option<&str> = None;
     /// Whether its streams keep all of their answer, for their last events.
     const KEEPS_ANSWER: bool = false;
+    /// How it writes an error.
+    const ENVELOPE: fn(&ApiError) -> Value = ApiError::envelope;
 
     /// Reads the request that has this `id`.
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError>;
@@ -65,6 +74,11 @@ pub trait Reply: Sized + Send + 'static {
     /// The event that tells of a route, progress or a stall, in a way that clients will skip. `waiting` must get one.
     fn notice(&self, json: &Value) -> Option<Self::Event> {
         Self::Event::comment(json)
+    }
+
+    /// Events that its clients take for part of the answer, and that add nothing to it. `choice` has not ended.
+    fn sign_of_life(&mut self, choice: usize) -> Vec<Self::Event> {
+        self.piece(choice, Piece::default())
     }
 
     /// Stores the finished answer, in an API that does, before `whole` or `end`. It may take the `choices` that `whole` would get.
@@ -129,6 +143,7 @@ pub async fn generate_with<R: Reply>(
     // Each running choice has a copy of the order's grammar.
     charge.add(order.schemas.grammar_bytes * (1 + at_once))?;
     charge.add(prompt_bytes(&order, at_once))?;
+    let attempt = caller.app.retries.begin(caller.cache_scope, &order.prompts).await;
     let order = Arc::new(order);
     let steps = batch::run(count, at_once, {
         let (caller, order) = (caller.clone(), order.clone());
@@ -150,15 +165,27 @@ pub async fn generate_with<R: Reply>(
             pieces.and_then(move |step| std::future::ready(fitting(step))).boxed()
         }
     });
+    // A stream drops its source before this closure. Once it has had a token, its twins do not wait.
+    let mut attempt = Some(attempt);
+    let steps = steps.inspect_ok(move |(_, step)| drop(attempt.take_if(|_| matches!(step, Step::Output(_)))));
     if !is_streamed {
-        return Ok(ignored.tell(gather(&caller, &order, reply, steps).await?));
+        let (asked, is_stalled) = (caller.asked, Arc::new(AtomicBool::new(false)));
+        let steps = steps.inspect_ok({
+            let is_stalled = is_stalled.clone();
+            move |(_, step)| {
+                is_stalled.store(matches!(step, Step::Notice(it) if it["event"] == "stalled"), Relaxed)
+            }
+        });
+        let answer = async move { gather(&caller, &order, reply, steps).await };
+        let response = slow_answer::keep_alive(answer, asked, move || is_stalled.load(Relaxed), R::ENVELOPE);
+        return Ok(ignored.tell(response.await?));
     }
     let (share, mut steps) = charged::<R>(&caller, &order, at_once, steps)?;
     let first_steps = opening(&mut steps, caller.asked + LATEST_START).await?;
     let events = events(reply, count, stream::iter(first_steps).map(Ok).chain(steps));
     // The reply holds parts of the request, also after its sessions have failed.
     let events = events.inspect(move |_| _ = &charge);
-    Ok(ignored.tell(R::Event::respond(events).map(|body| share.hold_during(body))))
+    Ok(ignored.tell((UNBUFFERED, R::Event::respond(events).map(|body| share.hold_during(body)))))
 }
 
 /// A step, and the number of its choice.
@@ -307,36 +334,46 @@ fn events<R: Reply>(
     steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>> + Unpin,
 ) -> impl Stream<Item = R::Event> {
     let first = reply.begin();
-    let rest =
-        stream::unfold((reply, steps, choices), move |(mut reply, mut steps, mut unfinished)| async move {
-            let (mut events, silent_until) = (Vec::new(), Instant::now() + KEEP_ALIVE);
-            while events.is_empty() {
-                match timeout_at(silent_until, steps.next())
-                    .await
-                    .map_or(Some(None), |step| step.map(Some))?
-                {
-                    None => events.extend(reply.notice(&json!({"event": "waiting"}))),
-                    Some(Ok((choice, Step::Output(piece)))) => {
-                        unfinished -= usize::from(piece.end.is_some());
-                        events = reply.piece(choice, piece);
-                        if unfinished == 0 {
-                            match reply.store(&mut Vec::new()).await {
-                                Ok(()) => events.extend(reply.end()),
-                                Err(error) => events.push(reply.failure(&error)),
-                            }
-                        }
+    let state = (reply, steps, BTreeSet::from_iter(0..choices), Instant::now());
+    let rest = stream::unfold(state, move |(mut reply, mut steps, mut unfinished, mut alive)| async move {
+        let (mut events, silent_until) = (Vec::new(), Instant::now() + KEEP_ALIVE);
+        while events.is_empty() {
+            let step = timeout_at(silent_until, steps.next()).await;
+            let notice = match step.map_or(Some(None), |step| step.map(Some))? {
+                None => json!({"event": "waiting"}),
+                Some(Ok((choice, Step::Notice(mut json)))) => {
+                    if choices > 1 {
+                        json["choice"] = choice.into();
                     }
-                    Some(Ok((choice, Step::Notice(mut json)))) => {
-                        if choices > 1 {
-                            json["choice"] = choice.into();
-                        }
-                        events.extend(reply.notice(&json));
-                    }
-                    Some(Err(error)) => events.push(reply.failure(&error)),
+                    json
                 }
+                Some(Ok((choice, Step::Output(piece)))) => {
+                    if piece.end.is_some() {
+                        unfinished.remove(&choice);
+                    }
+                    events = reply.piece(choice, piece);
+                    if unfinished.is_empty() {
+                        match reply.store(&mut Vec::new()).await {
+                            Ok(()) => events.extend(reply.end()),
+                            Err(error) => events.push(reply.failure(&error)),
+                        }
+                    }
+                    alive = if events.is_empty() { alive } else { Instant::now() };
+                    continue;
+                }
+                Some(Err(error)) => {
+                    events.push(reply.failure(&error));
+                    continue;
+                }
+            };
+            events.extend(reply.notice(&notice));
+            if let Some(&choice) = unfinished.first().filter(|_| alive.elapsed() >= SIGN_OF_LIFE) {
+                events.extend(reply.sign_of_life(choice));
+                alive = Instant::now();
             }
-            Some((events, (reply, steps, unfinished)))
-        });
+        }
+        Some((events, (reply, steps, unfinished, alive)))
+    });
     stream::iter([first]).chain(rest).flat_map(stream::iter)
 }
 
@@ -378,6 +415,35 @@ mod tests {
             opening(&mut steps, Instant::now() + LATEST_START).await.unwrap().into_iter().map(name).collect();
         assert_eq!(held, ["route", "progress"]);
         assert_eq!(name(steps.try_next().await.unwrap().unwrap()), "stalled");
+    }
+
+    /// The body of `R`'s stream, for a session that reports its progress for a minute and is then silent for another.
+    async fn body_of_a_wait<R: Reply>() -> String {
+        let model = Arc::new(Model::open(&"seeded:1".parse().unwrap()).unwrap());
+        let request = br#"{"prompt": "a", "input": [{"role": "user", "content": "a"}], "messages": [{"role": "user", "content": "a"}]}"#;
+        let served = Served::new(model, &crate::Options::default());
+        let (_, reply) = R::read(&mut Fields::parse(request).unwrap(), &served, 0).unwrap();
+        let progress = async |_| {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            Ok((0, Step::Notice(json!({"event": "progress"}))))
+        };
+        let steps = stream::iter(0..30).then(progress).chain(stream::pending()).boxed();
+        let events = events(reply, 1, steps).take_until(tokio::time::sleep(Duration::from_secs(120)));
+        let body = axum::body::to_bytes(R::Event::respond(events).into_body(), usize::MAX);
+        String::from_utf8(body.await.unwrap().into()).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_waits_has_an_event_of_its_api_about_every_ten_seconds() {
+        use crate::api::{ChatCompletion, Completion, Message, responses::ResponseObject};
+        for (body, event) in [
+            (body_of_a_wait::<Completion>().await, r#""text":"""#),
+            (body_of_a_wait::<ChatCompletion>().await, r#""delta":{"content":""}"#),
+            (body_of_a_wait::<ResponseObject>().await, "event: response.in_progress"),
+            (body_of_a_wait::<Message>().await, "event: content_block_delta"),
+        ] {
+            assert!((12..=16).contains(&body.matches(event).count()), "{body}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

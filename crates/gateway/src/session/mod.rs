@@ -3,6 +3,7 @@
 //! It holds one of the gateway's places, is counted in the metrics, and ends when the gateway stops.
 
 pub mod batch;
+pub mod retries;
 
 use std::convert::Infallible;
 use std::sync::Arc;

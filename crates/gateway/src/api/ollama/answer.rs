@@ -40,6 +40,7 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
     type Event = Line;
     const KEEPS_ANSWER: bool = true;
     const ARGUMENTS: Option<&str> = Some(ARGUMENTS);
+    const ENVELOPE: fn(&ApiError) -> Value = ApiError::ollama_envelope;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {
         Ok((super::read_order(fields, served, IS_CHAT)?, Answering::new(served, id)))
@@ -67,6 +68,11 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
             line["notice"] = json.clone();
             Line(line)
         })
+    }
+
+    /// Each notice is one.
+    fn sign_of_life(&mut self, _: usize) -> Vec<Line> {
+        Vec::new()
     }
 
     fn end(&mut self) -> Vec<Line> {

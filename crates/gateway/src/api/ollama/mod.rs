@@ -1,6 +1,7 @@
 //! Ollama's API, which many desktop programs speak and no other. Its streams are lines of JSON.
 
 mod answer;
+mod embeddings;
 mod models;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 pub use self::answer::Answering;
+use super::fields::is_empty;
 use super::order::Prompt;
 use super::{Fields, order, reply};
 use crate::app::App;
@@ -29,6 +31,8 @@ pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/api/chat", post(create::<true>))
         .route("/api/generate", post(create::<false>))
+        .route("/api/embed", post(embeddings::embed))
+        .route("/api/embeddings", post(embeddings::embed_one))
         .route("/api/tags", get(models::list))
         .route("/api/ps", get(models::list))
         .route("/api/show", post(models::show))
@@ -45,10 +49,6 @@ async fn create<const IS_CHAT: bool>(caller: Caller, mut fields: Fields) -> Resu
     let is_streamed = fields.take("stream")?.unwrap_or(true);
     fields.put("stream", is_streamed.into());
     reply::generate::<Answering<IS_CHAT>>(caller, fields).await
-}
-
-fn is_empty(value: &Value) -> bool {
-    value.is_null() || value == "" || value.as_array().is_some_and(Vec::is_empty)
 }
 
 fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Order, ApiError> {
@@ -134,9 +134,7 @@ fn settings(fields: &mut Fields) -> Result<Chat, ApiError> {
     match fields.take("think")? {
         None => {}
         Some(Value::Bool(is_wanted)) => order::set_thinking(&mut chat, is_wanted),
-        Some(effort @ Value::String(_)) => {
-            drop(chat.chat_template_kwargs.insert("reasoning_effort".into(), effort))
-        }
+        Some(Value::String(effort)) => order::set_effort(&mut chat, Some(effort)),
         Some(_) => return Err(ApiError::bad_field("think", "give true, false, or an effort such as `low`")),
     }
     Ok(chat)

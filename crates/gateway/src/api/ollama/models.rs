@@ -35,10 +35,13 @@ pub async fn show(State(app): State<Arc<App>>, mut fields: Fields) -> Result<Jso
     let parameters = format!(
         "temperature {temperature}\ntop_k {top_k}\ntop_p {top_p}\nmin_p {min_p}\nrepeat_penalty {repetition_penalty}"
     );
+    let thinks = app.served.model.chat_template().has_thoughts();
+    let capabilities =
+        Vec::from_iter(["completion", "tools"].into_iter().chain(thinks.then_some("thinking")));
     let model = app.served.model.info();
     Ok(Json(json!({
         "modelfile": "", "template": "", "parameters": parameters, "modified_at": NO_DATE, "details": details(),
-        "capabilities": ["completion", "tools"],
+        "capabilities": capabilities,
         "model_info": {
             "general.architecture": "relay", "general.basename": model.name,
             "relay.context_length": model.context, "relay.block_count": model.blocks, "relay.embedding_length": model.width,

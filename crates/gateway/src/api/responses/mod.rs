@@ -7,10 +7,9 @@ use axum::Json;
 use axum::extract::Path;
 use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response};
-use relay_model::ToolCall;
 use serde_json::{Value, json};
 
-use self::tools::Namespaces;
+use self::tools::{Kind, Origins};
 use super::output::{Change, Item, Output};
 use super::reply::{self, Reply, add_proof, typed};
 use super::{Answer, Fields, intake, order};
@@ -34,7 +33,8 @@ const ECHOED: [&str; 9] = [
 ];
 
 pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
-    let (previous, store) = (fields.take::<String>("previous_response_id")?, fields.take("store")?);
+    let previous = fields.take::<String>("previous_response_id")?.filter(|id| !id.is_empty());
+    let store = fields.take("store")?;
     let (Caller { app, owner, charge, .. }, earlier) = (caller.clone(), previous.clone());
     // `fields` holds the request's turn to be read, so it lasts until the work is done.
     let expand = move |_: &_| {
@@ -89,7 +89,7 @@ pub struct ResponseObject {
     /// The fields that do not change.
     fixed: Value,
     output: Output,
-    namespaces: Namespaces,
+    origins: Origins,
     keeping: Option<Keeping>,
     events_sent: u64,
 }
@@ -107,7 +107,7 @@ impl Reply for ResponseObject {
             fixed[name] = value.clone();
         }
         relay_model::drop_kept_text(&mut fixed);
-        let (chat, namespaces) = input::read_chat(fields)?;
+        let (chat, origins) = input::read_chat(fields)?;
         let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();
         let order = order::for_chat(fields, served, (&chat, "input"), limit)?;
@@ -117,7 +117,7 @@ impl Reply for ResponseObject {
                 id,
                 fixed,
                 output: Output::new(format!("call_{id:016x}")),
-                namespaces,
+                origins,
                 keeping: None,
                 events_sent: 0,
             },
@@ -144,6 +144,10 @@ impl Reply for ResponseObject {
             }
         }
         events
+    }
+
+    fn sign_of_life(&mut self, _: usize) -> Vec<Event> {
+        vec![self.event("response.in_progress", json!({"response": self.so_far()}))]
     }
 
     async fn store(&mut self, choices: &mut Vec<Piece>) -> Result<(), ApiError> {
@@ -191,9 +195,11 @@ impl ResponseObject {
                 index,
                 vec![("output_text.delta", json!({"content_index": 0, "delta": text, "logprobs": []}))],
             ),
-            Change::MoreArguments(index, more) => {
-                (index, vec![("function_call_arguments.delta", json!({"delta": more}))])
-            }
+            // The others are no JSON text, and are sent whole.
+            Change::MoreArguments(index, more) => match &self.output.items[index] {
+                Item::Call(call) if self.origins.kind(call) != Kind::Function => (index, Vec::new()),
+                _ => (index, vec![("function_call_arguments.delta", json!({"delta": more}))]),
+            },
             Change::Closed(index, item) => {
                 let done = self.item(index, &item, self.status_of(index));
                 let mut events = match item {
@@ -205,12 +211,17 @@ impl ResponseObject {
                         ("output_text.done", json!({"content_index": 0, "text": text, "logprobs": []})),
                         ("content_part.done", json!({"content_index": 0, "part": done["content"][0]})),
                     ],
-                    Item::Call(ToolCall { arguments, .. }) => {
-                        vec![(
+                    Item::Call(call) => match self.origins.kind(&call) {
+                        Kind::Function => vec![(
                             "function_call_arguments.done",
-                            json!({"name": done["name"], "arguments": arguments}),
-                        )]
-                    }
+                            json!({"name": done["name"], "arguments": call.arguments}),
+                        )],
+                        Kind::Custom => vec![
+                            ("custom_tool_call_input.delta", json!({"delta": done["input"]})),
+                            ("custom_tool_call_input.done", json!({"input": done["input"]})),
+                        ],
+                        Kind::Search => Vec::new(),
+                    },
                 };
                 events.push(("output_item.done", json!({"item": done})));
                 (index, events)
@@ -255,13 +266,9 @@ impl ResponseObject {
                 let part = json!({"type": "output_text", "text": text, "annotations": []});
                 json!({"type": "message", "id": id, "status": status, "role": "assistant", "content": [part]})
             }
-            Item::Call(ToolCall { id: call_id, name, arguments }) => {
-                let mut call = json!({
-                    "type": "function_call", "id": id, "status": status, "call_id": call_id, "name": name, "arguments": arguments,
-                });
-                if let Some((namespace, name)) = self.namespaces.get(name).cloned() {
-                    (call["namespace"], call["name"]) = (namespace.into(), name.into());
-                }
+            Item::Call(call) => {
+                let mut call = self.origins.item(call);
+                (call["id"], call["status"]) = (id.into(), status.into());
                 call
             }
         }
