@@ -78,8 +78,7 @@ impl Location {
     }
 
     fn of_gguf(folder: Folder, file: &str) -> Location {
-        let stem = stem(file);
-        Location { folder, gguf: Some(file.into()), name: stem.rsplit('/').next().unwrap_or(stem).into() }
+        Location { folder, gguf: Some(file.into()), name: last_part(stem(file)).into() }
     }
 }
 
@@ -107,22 +106,48 @@ impl Hub {
         let sorted: BTreeSet<&str> = files.filter(|file| file.ends_with(".gguf")).collect();
         let mut files: Vec<String> = sorted.into_iter().map(Into::into).collect();
         files.dedup_by(|later, earlier| stem(later) == stem(earlier));
+        if !files.iter().all(|file| is_sidecar(file)) {
+            files.retain(|file| !is_sidecar(file));
+        }
         Ok(files)
     }
 }
 
-/// The one file whose name ends in the quantisation, in either case.
+/// The file whose name ends in the quantisation, in either case, or else whose folder does. Of `fish-Q4_K_M` and `fish-UD-Q4_K_M`
+/// that is the first, since the tag `UD-Q4_K_M` names the other.
 fn choose<'a>(files: &'a [String], quantisation: Option<&str>) -> Result<&'a str, String> {
-    let fits = |file: &&String| {
-        let (stem, wanted) = (stem(file).to_lowercase(), quantisation.unwrap_or_default().to_lowercase());
-        wanted.is_empty()
-            || stem.strip_suffix(&wanted).is_some_and(|rest| !rest.ends_with(char::is_alphanumeric))
+    let wanted = quantisation.map(str::to_lowercase).filter(|tag| !tag.is_empty() && tag != "latest");
+    // Each file that fits, with what stands before the tag.
+    let fitting = |name_of: fn(&str) -> &str| {
+        let before_tag = |file: &'a String| {
+            let name = name_of(file).to_lowercase();
+            let Some(wanted) = &wanted else { return Some((file.as_str(), String::new())) };
+            let rest = name.strip_suffix(wanted).filter(|rest| !rest.ends_with(char::is_alphanumeric))?;
+            Some((file.as_str(), last_part(rest).to_owned()))
+        };
+        Some(Vec::from_iter(files.iter().filter_map(before_tag))).filter(|found| !found.is_empty())
     };
-    match files.iter().filter(fits).collect::<Vec<_>>()[..] {
-        [only] => Ok(only),
+    let found = fitting(stem).or_else(|| fitting(|file| file.rsplit_once('/').unwrap_or_default().0));
+    let found = found.unwrap_or_default();
+    let plainest = found.iter().filter(|(_, own)| found.iter().all(|(_, other)| other.starts_with(own)));
+    match plainest.collect::<Vec<_>>()[..] {
+        [(only, _)] => Ok(only),
         _ if files.is_empty() => Err("it has no GGUF files".into()),
         _ => Err(format!("add `:QUANTISATION` or `/FILE` to choose one of its files: {}", files.join(", "))),
     }
+}
+
+/// Whether it is no model, but a vision projector, an importance matrix or a drafter's head for the model beside it.
+fn is_sidecar(file: &str) -> bool {
+    let name = last_part(stem(file)).to_lowercase();
+    let mut words = name.split(|letter: char| !letter.is_alphanumeric());
+    ["imatrix", "mtp-", "eagle3-", "dflash-"].iter().any(|start| name.starts_with(start))
+        || name.ends_with("imatrix")
+        || words.any(|word| word == "mmproj")
+}
+
+fn last_part(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
 }
 
 /// A GGUF file's name without its extension, and without its number if it is one of several.
@@ -133,6 +158,28 @@ fn stem(file: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tag_names_the_plainest_model_that_has_it() {
+        let all = "fish-BF16 mmproj-BF16 fish.mmproj-F16 mtp-fish-Q8_0 imatrix fish-F16 fish-Q8_0 fish-Q4_K_M fish-UD-Q4_K_M \
+                   UD-Q6_K/fish-UD-Q6_K-00001-of-00002 Q6_K/fish-Q6_K-00001-of-00002 fish-UD-Q2_K_XL Q3_K/model cod-Q5_0 fish-Q5_0";
+        let files =
+            Vec::from_iter(all.split(' ').map(|it| format!("{it}.gguf")).filter(|it| !is_sidecar(it)));
+        for (tag, file) in [
+            ("bf16", "fish-BF16"),
+            ("F16", "fish-F16"),
+            ("Q8_0", "fish-Q8_0"),
+            ("Q4_K_M", "fish-Q4_K_M"),
+            ("UD-Q4_K_M", "fish-UD-Q4_K_M"),
+            ("Q6_K", "Q6_K/fish-Q6_K"),
+            ("Q2_K_XL", "fish-UD-Q2_K_XL"),
+            ("Q3_K", "Q3_K/model"),
+        ] {
+            assert_eq!(choose(&files, Some(tag)).map(stem), Ok(file));
+        }
+        assert!([Some("Q5_0"), Some("Q2_K"), None].iter().all(|&tag| choose(&files, tag).is_err()));
+        assert_eq!(choose(&files[..1], Some("latest")), Ok("fish-BF16.gguf"));
+    }
 
     #[test]
     fn a_model_is_named_by_its_urls_path_alone() {

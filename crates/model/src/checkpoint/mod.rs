@@ -18,6 +18,7 @@ mod names;
 mod origin;
 mod outline;
 mod pre_tokenizers;
+mod rate_limit;
 mod store;
 mod web;
 mod weights;

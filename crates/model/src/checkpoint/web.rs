@@ -1,15 +1,16 @@
 //! Files on a web server, read by HTTP range requests. A broken transfer goes on from the byte that it reached.
 
 use super::fence::Fence;
+use super::rate_limit::{self, Pause};
 use rustls::crypto::ring;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
-use ureq::http::{Response, Uri};
+use ureq::http::Response;
 use ureq::tls::TlsConfig;
 use ureq::unversioned::transport::DefaultConnector;
-use ureq::{Agent, Body, ResponseExt};
+use ureq::{Agent, Body};
 use url::Url;
 
 /// How many requests a node has under way at once. Each is for a chunk, so eight fill 600 Mbit/s at a round trip of 100 ms.
@@ -39,13 +40,22 @@ pub struct WebFolder {
     query: String,
     /// Sent to the folder's own server, and never to another that it redirects to.
     token: Option<String>,
+    pause: Pause,
+}
+
+/// Where a request goes, or has been answered.
+#[derive(Clone, PartialEq)]
+struct Link {
+    url: Url,
+    /// Whether that is the folder's own server.
+    is_own: bool,
 }
 
 pub struct WebFile {
     folder: WebFolder,
     url: String,
-    /// Where `url` last redirected to. Asking there directly saves a round trip, and the Hub's rate limit.
-    shortcut: Mutex<Option<Uri>>,
+    /// Where `url` leads, if it redirects. Asking there directly saves a round trip, and the Hub's rate limit.
+    shortcut: Option<Mutex<Link>>,
     pub length: u64,
     /// Its `ETag` or else its date, if the server gives one.
     pub version: Option<String>,
@@ -82,25 +92,27 @@ impl WebFolder {
             prefix,
             query,
             token,
+            pause: Pause::default(),
         }
     }
 
     pub fn open(&self, name: &str) -> io::Result<WebFile> {
         let url = self.url(name);
-        let mut response = persevere(|_| self.get(&url, true, Some((0, 1))))?;
+        let own = Link::own(&url)?;
+        let (mut response, answered) = persevere(|_| self.get(&own, Some((0, 1))))?;
         let (_, length) = content_range(&response)?;
         // Reading the one byte frees the connection for the next request.
         let _ = response.body_mut().with_config().limit(2).read_to_vec();
-        let (shortcut, version) = (Mutex::new(redirection(&response, &url)), version(&response));
-        Ok(WebFile { folder: self.clone(), url, shortcut, length, version })
+        let shortcut = (answered != own).then(|| Mutex::new(self.resolve(&own).unwrap_or(answered)));
+        Ok(WebFile { folder: self.clone(), url, shortcut, length, version: version(&response) })
     }
 
     /// All of a file. Servers need not take ranges for this.
     pub fn text(&self, name: &str) -> io::Result<String> {
-        let (url, mut text) = (self.url(name), Vec::new());
+        let (link, mut text) = (Link::own(&self.url(name))?, Vec::new());
         persevere(|brought| {
             let before = text.len();
-            let mut response = self.get(&url, true, (before > 0).then_some((before as u64, 0)))?;
+            let (mut response, _) = self.get(&link, (before > 0).then_some((before as u64, 0)))?;
             if !content_range(&response).is_ok_and(|(start, _)| start == before as u64) {
                 text.clear();
             }
@@ -120,13 +132,14 @@ impl WebFolder {
     }
 
     /// One request. `range` is an offset and a length, where a length of 0 means the rest.
-    fn ask(&self, url: &Url, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+    fn ask(&self, Link { url, is_own }: &Link, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+        self.pause.wait();
         let mut request = self.agent.get(url.as_str()).header("accept-encoding", "identity");
         if let Some((offset, length)) = range {
             let last = if length == 0 { String::new() } else { (offset + length - 1).to_string() };
             request = request.header("range", format!("bytes={offset}-{last}"));
         }
-        if let Some(token) = self.token.as_ref().filter(|_| is_own) {
+        if let Some(token) = self.token.as_ref().filter(|_| *is_own) {
             request = request.header("authorization", format!("Bearer {token}"));
         }
         request.call().map_err(|error| match error {
@@ -135,47 +148,78 @@ impl WebFolder {
         })
     }
 
-    /// Follows redirects. The library would too, but it sends credentials on to any port of the same host.
+    /// Where a `response` from `link` redirects to. The library would follow it too, but it sends credentials on to any port of
+    /// the same host.
+    fn redirection(&self, link: &Link, response: &mut Response<Body>) -> Result<Option<Link>, Failure> {
+        let target = header(response, "location").filter(|_| response.status().is_redirection());
+        let Some(target) = target else { return Ok(None) };
+        let mut url = link.url.join(target).map_err(|error| Failure::Final(io::Error::other(error)))?;
+        self.fence.lead(link.url.host_str().unwrap_or_default(), url.host_str().unwrap_or_default());
+        let is_own = link.is_own && is_same_server(&link.url, &url);
+        if is_own {
+            let _ = (url.set_username(link.url.username()), url.set_password(link.url.password()));
+        }
+        // Reading the body frees the connection for the next request.
+        let _ = response.body_mut().with_config().limit(1 << 16).read_to_vec();
+        Ok(Some(Link { url, is_own }))
+    }
+
+    /// Follows redirects for as long as they are `worth_following`. Gives the last response, and the last link.
     fn follow(
         &self,
-        url: &str,
-        mut is_own: bool,
+        link: &Link,
         range: Option<(u64, u64)>,
-    ) -> Result<Response<Body>, Failure> {
-        let malformed = |error: url::ParseError| Failure::Final(io::Error::other(error));
-        let mut url = Url::parse(url).map_err(malformed)?;
+        worth_following: fn(&Link) -> bool,
+    ) -> Result<(Response<Body>, Link), Failure> {
+        let mut link = link.clone();
         for _ in 0..=MOST_REDIRECTS {
-            let mut response = self.ask(&url, is_own, range)?;
-            let target = header(&response, "location").filter(|_| response.status().is_redirection());
-            let Some(target) = target else { return Ok(response) };
-            let mut next = url.join(target).map_err(malformed)?;
-            self.fence.lead(url.host_str().unwrap_or_default(), next.host_str().unwrap_or_default());
-            is_own &= is_same_server(&url, &next);
-            if is_own {
-                let _ = (next.set_username(url.username()), next.set_password(url.password()));
+            let mut response = self.ask(&link, range)?;
+            match self.redirection(&link, &mut response)? {
+                Some(next) if worth_following(&next) => link = next,
+                Some(next) => return Ok((response, next)),
+                None => return self.check(&response).map(|()| (response, link)),
             }
-            // Reading the body frees the connection for the next request.
-            let _ = response.body_mut().with_config().limit(1 << 16).read_to_vec();
-            url = next;
         }
         Err(Failure::Final(io::Error::other("the server redirects without end")))
     }
 
-    /// A response with some of the file.
-    fn get(&self, url: &str, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
-        let response = self.follow(url, is_own, range)?;
+    /// A link that serves any part of a file. The Hub signs a link for the one range that it was asked with, so this names none.
+    fn resolve(&self, own: &Link) -> Result<Link, Failure> {
+        Ok(self.follow(own, None, |next| next.is_own)?.1)
+    }
+
+    /// A response with some of the file, and where it came from.
+    fn get(&self, link: &Link, range: Option<(u64, u64)>) -> Result<(Response<Body>, Link), Failure> {
+        self.follow(link, range, |_| true)
+    }
+
+    fn check(&self, response: &Response<Body>) -> Result<(), Failure> {
         let status = response.status();
         let refusal = |kind, advice| io::Error::new(kind, format!("the server answered {status}{advice}"));
         match status.as_u16() {
-            200 | 206 => Ok(response),
+            200 | 206 => Ok(()),
             401 | 403 => Err(Failure::Final(refusal(
                 ErrorKind::PermissionDenied,
                 "; check the name, and for a gated or private Hugging Face model set HF_TOKEN",
             ))),
             404 => Err(Failure::Final(refusal(ErrorKind::NotFound, ""))),
+            429 | 503 if let Some(wait) = rate_limit::wait_asked(response.headers()) => {
+                let refusal = refusal(ErrorKind::Other, "; try later, or for Hugging Face set HF_TOKEN");
+                if wait > rate_limit::LONGEST_WAIT {
+                    return Err(Failure::Final(refusal));
+                }
+                self.pause.begin(wait);
+                Err(Failure::Passing(refusal))
+            }
             408 | 429 | 500.. => Err(Failure::Passing(refusal(ErrorKind::Other, ""))),
             _ => Err(Failure::Final(refusal(ErrorKind::Other, ""))),
         }
+    }
+}
+
+impl Link {
+    fn own(url: &str) -> io::Result<Link> {
+        Ok(Link { url: Url::parse(url).map_err(io::Error::other)?, is_own: true })
     }
 }
 
@@ -206,23 +250,30 @@ impl WebFile {
 
     /// A response whose body begins at `offset` of this very file.
     fn get(&self, offset: u64, length: u64) -> Result<Response<Body>, Failure> {
-        let shortcut = || self.shortcut.lock().expect("nothing panics under this lock");
-        let known = shortcut().clone();
-        // A signed link expires, and then the file's own URL gives a new one.
-        let response = match known.map(|uri| self.folder.get(&uri.to_string(), false, Some((offset, length))))
-        {
-            Some(Ok(response)) => response,
-            _ => {
-                let response = self.folder.get(&self.url, true, Some((offset, length)))?;
-                *shortcut() = redirection(&response, &self.url);
-                response
-            }
-        };
+        let response = self.get_range(Some((offset, length)))?;
         let range = content_range(&response).map_err(Failure::Final)?;
         if range != (offset, self.length) || version(&response) != self.version {
             return Err(Failure::Final(io::Error::other("the file on the server has changed")));
         }
         Ok(response)
+    }
+
+    fn get_range(&self, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+        let own = Link::own(&self.url).map_err(Failure::Final)?;
+        let get = |link: &Link| self.folder.get(link, range).map(|(response, _)| response);
+        let Some(shortcut) = &self.shortcut else { return get(&own) };
+        let shortcut = || shortcut.lock().expect("nothing panics under this lock");
+        let known = shortcut().clone();
+        get(&known).or_else(|_| {
+            // A signed link expires. Of the requests that find that out together, the first gets a new one.
+            let mut link = shortcut();
+            if *link == known {
+                *link = self.folder.resolve(&own).unwrap_or(known);
+            }
+            let renewed = link.clone();
+            drop(link);
+            get(&renewed).or_else(|_| get(&own))
+        })
     }
 }
 
@@ -281,12 +332,6 @@ fn content_range(response: &Response<Body>) -> io::Result<(u64, u64)> {
 
 fn version(response: &Response<Body>) -> Option<String> {
     header(response, "etag").or_else(|| header(response, "last-modified")).map(Into::into)
-}
-
-/// Where the response came from, if that is another server than `url`'s.
-fn redirection(response: &Response<Body>, url: &str) -> Option<Uri> {
-    let (asked, answered) = (url.parse::<Uri>().ok()?, response.get_uri());
-    (asked.authority() != answered.authority()).then(|| answered.clone())
 }
 
 fn header<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
