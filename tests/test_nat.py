@@ -4,7 +4,7 @@ import time
 
 import pytest
 from harness import MODEL, PATIENCE, run, until
-from world import LONGEST_PAUSE, all_at_once, check, flow
+from world import LONGEST_PAUSE, TOKENS, all_at_once, check, flow
 
 
 def holes_are_punched_and_then_no_host_is_needed(world):
@@ -22,6 +22,33 @@ def holes_are_punched_and_then_no_host_is_needed(world):
         world.internet.cut(host.machine)
     flow(sessions)
     check(sessions)
+
+
+def friends_behind_routers_go_on_without_their_founder(world):
+    ada, ben, cy = world.internet.server(), world.internet.home(is_punchable=True), world.internet.home(is_punchable=True)
+    founder = world.type(ada, f"serve --invite --model {MODEL} --span 0")
+    invitation = founder.latest("invitation")["invitation"]
+    peers = [world.type(home, f"serve {invitation} --blocks {blocks} --step-ms 1") for home, blocks in [(ben, "0..4"), (cy, "4..8")]]
+    assert all(peer.latest("serving") and peer.latest("circuit") and peer.latest("complete") for peer in peers)
+    ask = lambda home: [world.type(home, f"generate --join {invitation} --ids 0,2,3 --seed 0 --temperature 0.8 --max-tokens {TOKENS}")]
+    sessions = ask(ben)
+    flow(sessions, 100)
+    world.internet.cut(ada)
+    flow(sessions)
+    check(sessions)
+    # A new client can reach only the peer on its own machine, and the other through that.
+    check(ask(cy))
+
+
+def a_client_is_told_when_no_path_is_left(world):
+    ada, ben, cy = world.internet.server(), world.internet.home(is_punchable=False), world.internet.home(is_punchable=False)
+    founder = world.type(ada, f"serve --invite --model {MODEL} --span 0")
+    invitation = founder.latest("invitation")["invitation"]
+    assert world.type(ben, f"serve {invitation} --blocks 0..8 --step-ms 5").latest("complete")
+    session = world.type(cy, f"generate --join {invitation} --ids 1 --max-tokens 5000")
+    flow([session])
+    founder.child.kill()
+    until(lambda: "no path is left to" in session.said())
 
 
 def circuits_carry_a_private_swarm_and_outlive_their_hosts(world):
@@ -203,6 +230,8 @@ STORIES = [
     a_sole_holder_that_gets_another_address_is_found_there,
     a_new_address_is_found_although_its_route_comes_later,
     holes_are_punched_and_then_no_host_is_needed,
+    friends_behind_routers_go_on_without_their_founder,
+    a_client_is_told_when_no_path_is_left,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,
     a_forwarded_port_is_found_and_dialed_back,
     weights_come_through_a_circuit,

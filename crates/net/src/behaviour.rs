@@ -7,6 +7,7 @@ use libp2p::swarm::behaviour::toggle::Toggle;
 
 use crate::about::ABOUT_PROTOCOL;
 use crate::budget::Budget;
+use crate::circuit::Relay;
 use crate::dht::{self, Kademlia};
 use crate::inbound_limit::InboundLimit;
 use crate::reach::{Circuits, Gate, Relaying};
@@ -28,6 +29,8 @@ pub struct Behaviour {
     pub circuits: Gate<Circuits>,
     /// Only for a peer that other machines can dial.
     pub relaying: Toggle<Gate<Relaying>>,
+    /// Only for a peer that they cannot.
+    pub detours: Toggle<Gate<Relay>>,
 }
 
 /// The swarm for a node, not yet listening.
@@ -41,6 +44,7 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         dht_server: dht::Server::new(mode == Mode::Server),
         circuits: Circuits::gated(parts),
         relaying: None.into(),
+        detours: None.into(),
     };
     let budget = Budget::new(transport::MOST_HELD_BYTES);
     transport::swarm_with_circuits(

@@ -19,7 +19,7 @@ use crate::address::{multiaddr, socket_of};
 use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
-use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
+use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_detours, start_relaying};
 use crate::weights::Seeder;
 use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
 
@@ -79,8 +79,10 @@ impl Peer {
             Some(at) if at.port() == 0 => Some((at.ip(), bound.port()).into()),
             announced => announced,
         };
-        if let Some(socket) = public.filter(|socket| !socket.ip().is_loopback()) {
-            start_relaying(&mut swarm, socket, options.guests);
+        match public {
+            None => start_detours(&mut swarm, options.guests),
+            Some(socket) if socket.ip().is_loopback() => {}
+            Some(socket) => start_relaying(&mut swarm, socket, options.guests),
         }
         let reachability =
             public.map_or_else(|| Reachability::RelayedPeer(RelayedPeer::new()), |_| Reachability::Reachable);

@@ -34,6 +34,7 @@ pub fn client() -> (Transport, Client) {
         relays: FxHashMap::default(),
         dialing: FxHashMap::default(),
         reserved: None,
+        takes_detours: false,
         replies: FuturesUnordered::new(),
         actions: VecDeque::new(),
     };
@@ -62,6 +63,8 @@ pub struct Client {
     dialing: FxHashMap<ConnectionId, oneshot::Sender<Lent>>,
     /// The one connection that circuits are taken from.
     reserved: Option<ConnectionId>,
+    /// Whether they are taken from any other too.
+    pub takes_detours: bool,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     actions: VecDeque<ToSwarm<Reply, Command>>,
 }
@@ -98,10 +101,10 @@ impl NetworkBehaviour for Client {
         &mut self,
         _: ConnectionId,
         _: PeerId,
-        _: &Multiaddr,
+        local: &Multiaddr,
         _: &Multiaddr,
     ) -> Result<Handler<Stop>, ConnectionDenied> {
-        Ok(Handler::new(None))
+        Ok(Handler::new((!is_circuit(local)).then_some(STOP)))
     }
 
     fn handle_established_outbound_connection(
@@ -117,7 +120,9 @@ impl NetworkBehaviour for Client {
 
     fn on_swarm_event(&mut self, event: FromSwarm) {
         match event {
-            FromSwarm::ConnectionEstablished(new) if !new.endpoint.is_relayed() => {
+            FromSwarm::ConnectionEstablished(new)
+                if !new.endpoint.is_relayed() && new.endpoint.is_dialer() =>
+            {
                 self.relays.entry(new.peer_id).or_default().push(new.connection_id);
                 if let Some(sender) = self.dialing.remove(&new.connection_id) {
                     self.actions.push_back(Command::Open(HOP, sender).to(new.peer_id, new.connection_id));
@@ -142,7 +147,7 @@ impl NetworkBehaviour for Client {
         offer: THandlerOutEvent<Self>,
     ) {
         let (_, lent) = *offer;
-        if self.reserved == Some(connection) {
+        if self.takes_detours || self.reserved == Some(connection) {
             let _ = self.to_transport.unbounded_send(lent);
         } else {
             tokio::spawn(conclude(lent, Stop::answer(messages::NO_RESERVATION)));

@@ -75,7 +75,7 @@ pub struct Reservation {
     pub addresses: Vec<Vec<u8>>,
 }
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct Punch {
     #[prost(uint32, required, tag = "1")]
     pub kind: u32,

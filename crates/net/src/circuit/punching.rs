@@ -1,10 +1,12 @@
 //! Hole punching: the two ends of a circuit tell each other where they are seen, and dial that at the same moment.
 //!
-//! The relayed peer leads. It times one exchange, sends `SYNC`, and dials when that should have arrived.
+//! The relayed peer leads. It times one exchange, sends `SYNC`, and dials when that should have arrived. Few routers let two
+//! nodes behind them meet at the outside address, so to a caller who is seen at its own, `SYNC` names where it listens at home.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -22,10 +24,12 @@ use super::PUNCH;
 use super::messages::Punch;
 use crate::address::{is_circuit, multiaddr, socket_of};
 use crate::open_files;
+use crate::reach::is_private_ip;
 use crate::requests::{Command, Handler, Lent, receive, send};
 
 /// The other side names the addresses, and must not be able to aim many dials.
 const MOST_ADDRESSES: usize = 7;
+const MOST_AT_HOME: usize = 3;
 const MOST_ATTEMPTS: u8 = 3;
 /// Each address takes a file for up to 5 s, and circuits cost a stranger nothing. Beyond so many addresses at once, or
 /// an eighth of the process's files, a circuit stays a circuit.
@@ -35,6 +39,8 @@ const MOST_DIALED: usize = 512;
 pub struct Punching {
     /// Where relays have seen this node, the latest first.
     seen_at: VecDeque<Multiaddr>,
+    /// Where it listens on private networks.
+    at_home: Vec<Multiaddr>,
     circuits: FxHashMap<ConnectionId, Circuit>,
     /// Each yields its circuit, and the other side's addresses at the moment to dial them.
     exchanges: FuturesUnordered<BoxFuture<'static, (ConnectionId, io::Result<Punch>)>>,
@@ -61,15 +67,17 @@ impl Punching {
         let Some(ours) = self.begin(circuit) else { return };
         let (open, opened) = Command::open(PUNCH);
         self.actions.push_back(open.to(peer, circuit));
+        let at_home = self.at_home.iter().take(MOST_AT_HOME).map(Multiaddr::to_vec).collect();
         let exchange = async move {
             let (mut lent, asked) = (opened.await?, Instant::now());
-            send(&mut lent.stream, ours).await?;
+            send(&mut lent.stream, ours.clone()).await?;
             let (theirs, round_trip) = (receive::<Punch>(&mut lent.stream).await?, asked.elapsed());
             // A caller that listens names no address, and is dialed back instead.
             if theirs.addresses.is_empty() {
                 return Err(io::ErrorKind::AddrNotAvailable.into());
             }
-            send(&mut lent.stream, Punch { kind: Punch::SYNC, addresses: Vec::new() }).await?;
+            let addresses = if share_a_router(&ours, &theirs) { at_home } else { Vec::new() };
+            send(&mut lent.stream, Punch { kind: Punch::SYNC, addresses }).await?;
             tokio::time::sleep(round_trip / 2).await;
             Ok(theirs)
         };
@@ -79,16 +87,17 @@ impl Punching {
     fn follow(&mut self, circuit: ConnectionId, theirs: Punch, mut lent: Lent) {
         let Some(ours) = self.begin(circuit) else { return };
         let exchange = async move {
-            send(&mut lent.stream, ours).await?;
-            receive::<Punch>(&mut lent.stream).await.map(|_| theirs)
+            send(&mut lent.stream, ours.clone()).await?;
+            let mut at_home = receive::<Punch>(&mut lent.stream).await?.addresses;
+            at_home.truncate(if share_a_router(&ours, &theirs) { MOST_AT_HOME } else { 0 });
+            Ok(Punch { addresses: [at_home, theirs.addresses].concat(), ..theirs })
         };
         self.exchanges.push(exchange.map(move |theirs| (circuit, theirs)).boxed());
     }
 
     fn dial(&mut self, circuit: ConnectionId, theirs: Punch) -> Option<DialOpts> {
         let &Circuit { peer, leads, .. } = self.circuits.get(&circuit)?;
-        let sockets = theirs.addresses.into_iter().filter_map(|bytes| socket_of(&bytes.try_into().ok()?));
-        let addresses: Vec<_> = sockets.map(multiaddr).take(MOST_ADDRESSES).collect();
+        let addresses: Vec<_> = sockets(&theirs).map(multiaddr).take(MOST_ADDRESSES).collect();
         let (count, under_way) =
             (addresses.len(), self.dials.values().map(|(_, count)| count).sum::<usize>());
         if under_way + count > (open_files::limit() / 8).min(MOST_DIALED) {
@@ -100,6 +109,14 @@ impl Punching {
         self.dials.insert(dial.connection_id(), (circuit, count));
         Some(dial)
     }
+}
+
+fn sockets(punch: &Punch) -> impl Iterator<Item = SocketAddr> {
+    punch.addresses.iter().filter_map(|bytes| socket_of(&bytes.clone().try_into().ok()?))
+}
+
+fn share_a_router(ours: &Punch, theirs: &Punch) -> bool {
+    sockets(ours).any(|own| sockets(theirs).any(|other| own.ip() == other.ip()))
 }
 
 impl NetworkBehaviour for Punching {
@@ -142,6 +159,10 @@ impl NetworkBehaviour for Punching {
                     .into_iter()
                     .for_each(|(circuit, _)| self.lead(circuit));
             }
+            FromSwarm::NewListenAddr(new) if socket_of(new.addr).is_some_and(|at| is_private_ip(at.ip())) => {
+                self.at_home.push(new.addr.clone());
+            }
+            FromSwarm::ExpiredListenAddr(old) => self.at_home.retain(|address| address != old.addr),
             FromSwarm::NewExternalAddrCandidate(candidate) => {
                 self.seen_at.retain(|address| address != candidate.addr);
                 self.seen_at.push_front(candidate.addr.clone());

@@ -1,4 +1,6 @@
 //! A relay: it keeps places for relayed peers, and passes circuits on to them.
+//!
+//! A relayed peer keeps no places, since few could dial it. It passes circuits on to whoever it has a direct connection to.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -36,8 +38,10 @@ const BUFFER_BYTES: usize = 8 << 10;
 
 pub struct Relay {
     most_guests: usize,
+    /// Whether each connection counts as a place. `most_guests` then bounds those that have circuits.
+    is_between_links: bool,
     guests: FxHashMap<PeerId, Guest>,
-    sources: FxHashMap<ConnectionId, SourceIp>,
+    sources: FxHashMap<ConnectionId, (PeerId, SourceIp)>,
     /// For each address that has opened circuits lately, when it will have its whole allowance back.
     rested: FxHashMap<SourceIp, Instant>,
     /// Where this node is dialed.
@@ -58,12 +62,17 @@ impl Relay {
     pub fn new(own: PeerId, most_guests: usize) -> Relay {
         Relay {
             most_guests,
+            is_between_links: false,
             guests: FxHashMap::default(),
             sources: FxHashMap::default(),
             rested: FxHashMap::default(),
             address: Protocol::P2p(own).into(),
             actions: VecDeque::new(),
         }
+    }
+
+    pub fn between_links(own: PeerId, most_guests: usize) -> Relay {
+        Relay { is_between_links: true, ..Relay::new(own, most_guests) }
     }
 
     /// Gives `peer` a place, or renews the one that it has. Says whether there was room.
@@ -109,7 +118,9 @@ impl Relay {
         let to = request.peer.filter(|_| request.kind == Hop::CONNECT);
         let to = to.and_then(|to| PeerId::from_bytes(&to.id).ok()).ok_or(messages::MALFORMED)?;
         let circuits = Arc::strong_count(&self.guests.get(&to).ok_or(messages::NO_RESERVATION)?.circuits) - 1;
-        let has_room = circuits < MOST_CIRCUITS && self.is_within_rate(source, Instant::now());
+        let in_use = || self.guests.values().filter(|guest| Arc::strong_count(&guest.circuits) > 1).count();
+        let has_place = !self.is_between_links || circuits > 0 || in_use() < self.most_guests;
+        let has_room = has_place && circuits < MOST_CIRCUITS && self.is_within_rate(source, Instant::now());
         if has_room { Ok(to) } else { Err(messages::NO_ROOM) }
     }
 
@@ -172,18 +183,34 @@ impl NetworkBehaviour for Relay {
         _: Endpoint,
         _: PortUse,
     ) -> Result<Handler<Hop>, ConnectionDenied> {
-        Ok(Handler::new(None))
+        Ok(Handler::new(self.is_between_links.then_some(HOP)))
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm) {
         match event {
             FromSwarm::ConnectionEstablished(new) => {
-                self.sources.insert(new.connection_id, source_of(new.endpoint.get_remote_address()));
+                let (connection, source) = (new.connection_id, source_of(new.endpoint.get_remote_address()));
+                self.sources.insert(connection, (new.peer_id, source));
+                if self.is_between_links {
+                    let guest =
+                        Guest { connection, source, renewed: Instant::now(), circuits: Arc::default() };
+                    self.guests.entry(new.peer_id).or_insert(guest);
+                }
             }
             FromSwarm::ConnectionClosed(closed) => {
                 self.sources.remove(&closed.connection_id);
-                if self.guests.get(&closed.peer_id).is_some_and(|it| it.connection == closed.connection_id) {
-                    self.guests.remove(&closed.peer_id);
+                let Some(guest) =
+                    self.guests.get_mut(&closed.peer_id).filter(|it| it.connection == closed.connection_id)
+                else {
+                    return;
+                };
+                match self
+                    .sources
+                    .iter()
+                    .find(|(_, (peer, _))| self.is_between_links && *peer == closed.peer_id)
+                {
+                    Some((&other, _)) => guest.connection = other,
+                    None => drop(self.guests.remove(&closed.peer_id)),
                 }
             }
             FromSwarm::ExternalAddrConfirmed(confirmed) => self.address = confirmed.addr.clone(),
@@ -197,13 +224,15 @@ impl NetworkBehaviour for Relay {
         connection: ConnectionId,
         request: THandlerOutEvent<Self>,
     ) {
-        let ((request, caller), Some(&source)) = (*request, self.sources.get(&connection)) else { return };
+        let ((request, caller), Some(&(_, source))) = (*request, self.sources.get(&connection)) else {
+            return;
+        };
         let answer = if request.kind != Hop::RESERVE {
             match self.target(request, source) {
                 Ok(to) => return self.connect(peer, to, caller),
                 Err(status) => Hop::answer(status),
             }
-        } else if self.reserve(peer, connection, source, Instant::now()) {
+        } else if !self.is_between_links && self.reserve(peer, connection, source, Instant::now()) {
             let expires_unix_s = unix_s() + RESERVATION_LASTS.as_secs();
             let reservation = Reservation { expires_unix_s, addresses: vec![self.address.to_vec()] };
             Hop { reservation: Some(reservation), ..Hop::answer(messages::OK) }

@@ -21,7 +21,7 @@ impl<M: Machine> Node<M> {
         let new_sockets = &self.swarm.behaviour().opener.new_sockets;
         let socket = socket_of(remote).map(|remote| new_sockets.take(remote)).unwrap_or_default();
         self.wire.replace_silent(self.now(), connection, socket, self.reach.is_client());
-        self.reach.on_connected(connection);
+        self.reach.on_connected(node, connection, socket_of(remote));
         if self.reach.is_relay(connection) {
             self.wire.watch(connection);
         }
@@ -29,10 +29,14 @@ impl<M: Machine> Node<M> {
 
     /// A connection has ended or was never made.
     pub(super) fn on_ended(&mut self, connection: ConnectionId) {
-        self.reach
-            .on_ended(connection)
-            .into_iter()
-            .for_each(|relayed_peer| self.give_up_unless_dialing(relayed_peer));
+        let Some((relay, wanted)) = self.reach.on_ended(connection) else { return };
+        for relayed_peer in wanted {
+            if self.wire.waits_for(relayed_peer) {
+                self.reach.dial_detours(&mut self.swarm, relayed_peer, relay);
+                self.swarm_source.wake();
+            }
+            self.give_up_unless_dialing(relayed_peer);
+        }
     }
 
     pub(super) fn on_circuit_event(&mut self, event: CircuitsEvent) {

@@ -23,6 +23,8 @@ use crate::transport::OwnPort;
 pub enum Admits {
     /// Those that others make straight to this node.
     Callers,
+    /// Those that run through no relay.
+    Direct,
     /// Those that run through a relay. Its own dials leave from the node's listening port.
     Circuits(OwnPort),
 }
@@ -30,13 +32,14 @@ pub enum Admits {
 pub struct Gate<B> {
     pub inner: B,
     admits: Admits,
+    pub admits_all: bool,
     dials: FxHashSet<ConnectionId>,
     admitted: FxHashMap<PeerId, Vec<ConnectionId>>,
 }
 
 impl<B> Gate<B> {
     pub fn new(inner: B, admits: Admits) -> Gate<B> {
-        Gate { inner, admits, dials: FxHashSet::default(), admitted: FxHashMap::default() }
+        Gate { inner, admits, admits_all: false, dials: FxHashSet::default(), admitted: FxHashMap::default() }
     }
 
     /// Counts a dial that is about to be made as the behaviour's own.
@@ -45,8 +48,10 @@ impl<B> Gate<B> {
     }
 
     fn admits(&self, connection: ConnectionId, address: &Multiaddr, side: Endpoint) -> bool {
-        self.dials.contains(&connection)
+        self.admits_all
+            || self.dials.contains(&connection)
             || match self.admits {
+                Admits::Direct => !is_circuit(address),
                 Admits::Callers => side.is_listener() && !is_circuit(address),
                 Admits::Circuits(_) => is_circuit(address),
             }

@@ -2,13 +2,14 @@
 //!
 //! A *relayed peer* holds a *reservation* at a *relay*, which forwards *circuits* to it. Each new circuit is used to
 //! look for a direct connection: the relayed peer dials back if it can, and otherwise both sides punch a hole.
-//! Messages then move to the direct connection. A node that meets no relayed peer does none of this.
+//! Messages then move to the direct connection, which is kept as one of the node's [`links`]. A node that meets no relayed peer does none of this.
 
 mod address_watch;
 mod behaviours;
 mod boxed;
 mod call_back;
 mod gate;
+mod links;
 mod probe;
 mod relayed_peer;
 
@@ -17,11 +18,13 @@ use std::time::{Duration, Instant};
 
 pub use address_watch::{AddressWatch, Move};
 pub use behaviours::{Circuits, CircuitsEvent, Relaying};
+use gate::Admits;
 pub use gate::Gate;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
 use libp2p::{Multiaddr, Swarm};
-pub use probe::probe;
+use links::Links;
+pub use probe::{is_private_ip, probe};
 use rand::seq::IteratorRandom;
 use relay_protocol::{Contact, NodeId};
 pub use relayed_peer::RelayedPeer;
@@ -30,7 +33,7 @@ use rustc_hash::FxHashMap;
 
 use crate::address::{circuit, dialable, multiaddr, peer_id};
 use crate::behaviour::Behaviour;
-use crate::circuit::Reply;
+use crate::circuit::{self, Reply};
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::Wire;
 use crate::{JoinAddress, SwarmKey};
@@ -39,6 +42,8 @@ use crate::{JoinAddress, SwarmKey};
 const RELAY_CANDIDATES: usize = 3;
 /// One that has passed nothing on before is asked only if no other has answered within this time.
 const HANDICAP: Duration = Duration::from_secs(2);
+/// Detours are tried beside a relay that has not answered within this time.
+const DETOUR_AFTER: Duration = Duration::from_secs(1);
 
 /// Whether and how other nodes can dial this one.
 pub enum Reachability {
@@ -57,6 +62,9 @@ pub struct Reach {
     relays: FxHashMap<ConnectionId, Relay>,
     /// The circuits that it has dialed or is dialing, and to whom.
     circuits: FxHashMap<ConnectionId, Dialed>,
+    links: Links,
+    /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
+    neighbours: Vec<Contact>,
 }
 
 struct Relay {
@@ -65,17 +73,25 @@ struct Relay {
     usable_from: Option<Instant>,
     /// Its relayed peers, to be dialed when it answers.
     wanted: Vec<NodeId>,
+    /// How many of those have had their detours.
+    detoured: usize,
+    dialed: Instant,
 }
 
 struct Dialed {
     relayed_peer: NodeId,
-    relay: ConnectionId,
+    /// `None` for a detour.
+    relay: Option<ConnectionId>,
     is_open: bool,
 }
 
 impl Reach {
-    pub fn new(reachability: Reachability, key: Option<SwarmKey>) -> Reach {
-        Reach { reachability, key, relays: FxHashMap::default(), circuits: FxHashMap::default() }
+    pub fn new(reachability: Reachability, key: Option<SwarmKey>, joined_by: &[JoinAddress]) -> Reach {
+        let is_near = |at: SocketAddr| at.ip().is_loopback();
+        let neighbours = joined_by.iter().map(|node| node.0.clone());
+        let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
+        let (relays, circuits, links) = Default::default();
+        Reach { reachability, key, relays, circuits, links, neighbours }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -117,7 +133,7 @@ impl Reach {
         let Some(connection) = self.connect(swarm, relay) else { return };
         let relay = self.relays.get_mut(&connection).expect("just connected");
         let is_dialing = |dialed: &Dialed| {
-            (dialed.relayed_peer, dialed.relay, dialed.is_open) == (relayed_peer, connection, false)
+            (dialed.relayed_peer, dialed.relay, dialed.is_open) == (relayed_peer, Some(connection), false)
         };
         if relay.wanted.contains(&relayed_peer) || self.circuits.values().any(is_dialing) {
             return;
@@ -128,8 +144,40 @@ impl Reach {
         }
     }
 
-    pub fn on_connected(&mut self, connection: ConnectionId) {
+    /// Dials `relayed_peer` through all its links and neighbours at once, other than the `relay` that has failed it.
+    pub fn dial_detours(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: NodeId) {
+        let is_under_way =
+            |it: &Dialed| (it.relayed_peer, it.relay, it.is_open) == (relayed_peer, None, false);
+        if self.circuits.values().any(is_under_way) {
+            return;
+        }
+        let others = self.links.peers().filter(|peer| peer.id != relayed_peer).chain(&self.neighbours);
+        let way = |peer: &Contact| {
+            if peer.id == relayed_peer { dialable(&peer.address) } else { Some(circuit(peer)) }
+        };
+        let ways = others.filter(|peer| peer.id != relay).filter_map(way).collect();
+        let dial =
+            DialOpts::peer_id(peer_id(relayed_peer)).condition(PeerCondition::Always).addresses(ways).build();
+        let id = dial.connection_id();
+        match swarm.dial(dial) {
+            Ok(()) => drop(self.circuits.insert(id, Dialed { relayed_peer, relay: None, is_open: false })),
+            Err(_) => self.links.on_unreached(Instant::now(), relayed_peer),
+        }
+    }
+
+    /// `remote` is `None` for a circuit.
+    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, remote: Option<SocketAddr>) {
+        let has_circuit = self.circuits.values().any(|dialed| dialed.relayed_peer == node && dialed.is_open);
+        if let Some(socket) = remote.filter(|_| has_circuit) {
+            self.links.add(connection, JoinAddress::new(node, socket).0);
+        }
+        self.links.on_reached(node);
         self.circuits.entry(connection).and_modify(|dialed| dialed.is_open = true);
+    }
+
+    /// To be called every few seconds.
+    pub fn keep_links(&mut self, now: Instant, wire: &mut Wire) {
+        self.links.take_due(now).into_iter().for_each(|connection| wire.refresh(connection));
     }
 
     /// A relay has said where it sees this node, which is where holes are to be punched. If that is its first
@@ -154,13 +202,18 @@ impl Reach {
         Some(wanted)
     }
 
-    /// A connection has ended or was never made. Returns the relayed peers that were to be dialed through it.
-    pub fn on_ended(&mut self, connection: ConnectionId) -> Vec<NodeId> {
-        self.circuits.remove(&connection);
+    /// A connection has ended or was never made. If it was to a relay, returns that, and the relayed peers that were to be dialed
+    /// through it.
+    pub fn on_ended(&mut self, connection: ConnectionId) -> Option<(NodeId, Vec<NodeId>)> {
+        if let Some(Dialed { relayed_peer, relay: None, is_open: false }) = self.circuits.remove(&connection)
+        {
+            self.links.on_unreached(Instant::now(), relayed_peer);
+        }
+        self.links.remove(connection);
         if let Some(relayed_peer) = self.relayed_peer() {
             relayed_peer.reservation.take_if(|reservation| reservation.connection == connection);
         }
-        self.relays.remove(&connection).map_or(Vec::new(), |relay| relay.wanted)
+        self.relays.remove(&connection).map(|relay| (relay.contact.id, relay.wanted))
     }
 
     /// A relay has answered a request for a reservation, or has failed to.
@@ -192,7 +245,20 @@ impl Reach {
         wire: &mut Wire,
         knows: impl Iterator<Item = &'a JoinAddress>,
     ) {
-        self.circuits.values().for_each(|dialed| wire.keep_connection(dialed.relay));
+        self.circuits
+            .values()
+            .filter_map(|dialed| dialed.relay)
+            .for_each(|relay| wire.keep_connection(relay));
+        let mut late = Vec::new();
+        for relay in self.relays.values_mut().filter(|relay| relay.dialed.elapsed() >= DETOUR_AFTER) {
+            let from = std::mem::replace(&mut relay.detoured, relay.wanted.len());
+            late.extend(relay.wanted.iter().skip(from).map(|&relayed_peer| (relayed_peer, relay.contact.id)));
+        }
+        for (relayed_peer, relay) in
+            late.into_iter().filter(|&(relayed_peer, _)| wire.waits_for(relayed_peer))
+        {
+            self.dial_detours(swarm, relayed_peer, relay);
+        }
         self.request_reservation(swarm);
         let Reachability::RelayedPeer(relayed_peer) = &mut self.reachability else { return };
         let due = relayed_peer.poll(Instant::now(), *swarm.local_peer_id(), self.key);
@@ -227,7 +293,10 @@ impl Reach {
         let connection = dial.connection_id();
         swarm.behaviour_mut().circuits.claim(connection);
         swarm.dial(dial).ok()?;
-        self.relays.insert(connection, Relay { contact, usable_from: None, wanted: Vec::new() });
+        self.relays.insert(
+            connection,
+            Relay { contact, usable_from: None, wanted: Vec::new(), detoured: 0, dialed: Instant::now() },
+        );
         Some(connection)
     }
 
@@ -237,7 +306,7 @@ impl Reach {
             let dial = dial(relayed_peer, circuit(&relay.contact));
             let id = dial.connection_id();
             if swarm.dial(dial).is_ok() {
-                self.circuits.insert(id, Dialed { relayed_peer, relay: connection, is_open: false });
+                self.circuits.insert(id, Dialed { relayed_peer, relay: Some(connection), is_open: false });
             }
         }
     }
@@ -263,6 +332,14 @@ impl Reach {
 pub fn start_relaying(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
     swarm.behaviour_mut().relaying = Some(Relaying::gated(*swarm.local_peer_id(), guests)).into();
     swarm.add_external_address(multiaddr(socket));
+}
+
+/// Lets a relayed peer be called over its direct connections, and pass calls on over so many of them.
+pub fn start_detours(swarm: &mut Swarm<Behaviour>, guests: usize) {
+    let relay = circuit::Relay::between_links(*swarm.local_peer_id(), guests);
+    let behaviour = swarm.behaviour_mut();
+    behaviour.detours = Some(Gate::new(relay, Admits::Direct)).into();
+    (behaviour.circuits.admits_all, behaviour.circuits.inner.relay.takes_detours) = (true, true);
 }
 
 fn dial(node: NodeId, address: Multiaddr) -> DialOpts {

@@ -120,8 +120,8 @@ impl RelayedPeer {
             self.had_relay = Some(now);
         } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() {
             tracing::warn!(
-                "nobody can reach this peer: it cannot be dialed, and no peer that can has room to relay for it. \
-                 It keeps looking; give --port-mapping, or forward a port on your router and give it to --listen"
+                "nobody can reach this peer but over the links that it has: it cannot be dialed, and no peer that can has room \
+                 to relay for it. It keeps looking; give --port-mapping, or forward a port on your router and give it to --listen"
             );
         }
         let reservation = self.reservation.as_mut()?;

@@ -274,7 +274,9 @@ impl Channel {
             }
             // The dialer decides how long the connection is needed, so only the dialer's heartbeats keep it open.
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
-            (Frame::Heartbeat(_) | Frame::Filler, true) => {}
+            // The side that sought a link to a relayed peer need not be the one that dialed it.
+            (Frame::Filler, true) => self.keep(),
+            (Frame::Heartbeat(_), true) => {}
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,

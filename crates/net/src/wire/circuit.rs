@@ -36,6 +36,14 @@ impl Wire {
         }
     }
 
+    /// The same, and has the other side and the routers between keep it too.
+    pub fn refresh(&mut self, connection: ConnectionId) {
+        if let Some(channel) = self.channels.get_mut(&connection).filter(|channel| channel.has_stream()) {
+            channel.keep();
+            channel.fill_pause(self.edge.as_deref());
+        }
+    }
+
     /// Whether what is sent to `node` goes through a relay.
     pub fn is_relayed(&self, node: NodeId) -> bool {
         self.open
