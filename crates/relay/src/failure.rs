@@ -9,6 +9,7 @@ use relay_net::NetError;
 use relay_protocol::GenerateError;
 
 use crate::output::{Code, Event, Output, harmless};
+use crate::stderr;
 use crate::swarm::Invitation;
 
 /// A mistake of the user's that no library's error describes.
@@ -61,8 +62,8 @@ impl Code {
 pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let code = error.chain().find_map(Code::of).unwrap_or(Code::Failed);
     let message = harmless(format_args!("{error:#}"));
+    stderr::line(format_args!("error: {message}"));
     // A closed pipe may be the very error.
-    let _ = writeln!(io::stderr(), "error: {message}");
     let _ = output.event(&Event::Error { code, message });
     ExitCode::from(code.exit_code())
 }

@@ -21,6 +21,7 @@ mod reference;
 mod runtime;
 mod serve;
 mod status;
+mod stderr;
 mod swarm;
 mod system;
 mod transcript;
@@ -28,6 +29,7 @@ mod up;
 mod verify_flags;
 mod watch;
 
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -115,11 +117,14 @@ fn main() -> ExitCode {
     if let Command::Serve(args) = &command {
         args.set_priority(output);
     }
+    if matches!(command, Command::Serve(_) | Command::Gateway(_) | Command::Up(_)) {
+        stderr::never_block();
+    }
     if let Some(threads) = threads {
         rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build_global().expect("threads can start");
     }
     tracing_subscriber::registry()
-        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
+        .with(tracing_subscriber::fmt::layer().with_writer(|| stderr::Stderr))
         .with(log)
         .init();
     if !matches!(command, Command::Sandbox { .. }) {
@@ -151,5 +156,6 @@ fn main() -> ExitCode {
         Command::Sandbox { service } => relay_gateway::sandbox_main(&service).map_err(Into::into),
         Command::Export(args) => export::run(args, output),
     };
+    let _ = stderr::Stderr.flush();
     result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)
 }

@@ -10,6 +10,7 @@ use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
+use crate::stderr;
 use crate::swarm::Invitation;
 
 /// Where a command reports.
@@ -177,7 +178,7 @@ impl Output {
 
     /// Tells of something that the user should fix, even under `--quiet`.
     pub fn warn(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "warning: {}", harmless(text));
+        stderr::line(format_args!("warning: {}", harmless(text)));
     }
 
     /// Shows a model's thoughts as they come. They are no part of the result, so they go to stderr.
@@ -190,7 +191,7 @@ impl Output {
     /// Tells of progress. That nobody listens is no reason to stop.
     pub fn note(self, text: impl Display) {
         if !self.quiet {
-            let _ = writeln!(io::stderr(), "{text}");
+            stderr::line(text);
         }
     }
 }

@@ -1,9 +1,31 @@
 //! What differs between operating systems: stop signals, priority, open files and process groups.
 
+use std::time::Duration;
+use std::{io, process, thread};
+
 #[cfg(unix)]
 pub use self::unix::*;
 #[cfg(windows)]
 pub use self::windows::*;
+
+/// After a second signal, a command has this long to close its router's port and say why it ends.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+impl StopSignals {
+    /// From here on the first does not end the process. The second does, even if the command is stuck in writing to its terminal.
+    pub fn catch() -> io::Result<StopSignals> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let entered = runtime.enter();
+        let mut watched = StopSignals::listen()?;
+        drop(entered);
+        thread::spawn(move || {
+            (0..2).for_each(|_| runtime.block_on(watched.next()));
+            thread::sleep(LAST_WORDS);
+            process::exit(1)
+        });
+        StopSignals::listen()
+    }
+}
 
 #[cfg(unix)]
 mod unix {
@@ -20,8 +42,7 @@ mod unix {
     pub struct StopSignals(Signal, Signal);
 
     impl StopSignals {
-        /// From here on they no longer end the process.
-        pub fn catch() -> io::Result<StopSignals> {
+        pub(super) fn listen() -> io::Result<StopSignals> {
             Ok(StopSignals(signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
         }
 
@@ -64,8 +85,7 @@ mod windows {
     pub struct StopSignals(CtrlC, CtrlClose);
 
     impl StopSignals {
-        /// From here on they no longer end the process at once.
-        pub fn catch() -> io::Result<StopSignals> {
+        pub(super) fn listen() -> io::Result<StopSignals> {
             Ok(StopSignals(ctrl_c()?, ctrl_close()?))
         }
 
