@@ -34,9 +34,14 @@ impl Footprint {
     /// A volunteer takes a block only if it comes with this much KV cache: room for a few long sessions.
     pub const USEFUL_POSITIONS: u32 = 16_384;
 
-    /// What holding one more block takes, with a useful KV cache.
-    pub fn held_block(&self) -> u64 {
-        self.block + u64::from(Footprint::USEFUL_POSITIONS) * self.position
+    /// The same for a model with this `context`, where one session cannot be that long.
+    pub fn useful_positions(context: u32) -> u32 {
+        Footprint::USEFUL_POSITIONS.min(context)
+    }
+
+    /// What holding one more block of such a model takes, with a useful KV cache.
+    pub fn held_block(&self, context: u32) -> u64 {
+        self.block + u64::from(Footprint::useful_positions(context)) * self.position
     }
 }
 

@@ -35,7 +35,7 @@ impl Gap {
             unheld,
             loading,
             blocks,
-            memory_bytes: u64::from(unheld - loading) * model.footprint().held_block(),
+            memory_bytes: u64::from(unheld - loading) * model.footprint().held_block(model.info().context),
         })
     }
 }

@@ -36,7 +36,7 @@ pub fn cache_dir() -> PathBuf {
 /// What a peer offers beside its blocks.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Capacity {
-    /// Positions of KV cache to offer, in each block [default: what memory allows, up to 65536]
+    /// Positions of KV cache to offer, in each block [default: what memory allows, up to 65536 or the model's context]
     #[arg(long, env = "RELAY_CACHE_POSITIONS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub cache_positions: Option<u32>,

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::device::{DeviceFlag, Work};
 use crate::output::{Output, count, json_line};
-use crate::serve::budget::{Budget, free_bytes, length, memory};
+use crate::serve::budget::{Budget, LEAST_POSITIONS, free_bytes, length, memory};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,6 +22,10 @@ pub struct Args {
     /// The round trip between two of them, in milliseconds: about 1 in a house, and 30 across a country
     #[arg(long, env = "RELAY_RTT_MS", value_name = "MS", default_value_t = 30)]
     rtt_ms: u16,
+    /// What each would give to `relay serve --cache-positions`: fewer leave room for more blocks
+    #[arg(long, env = "RELAY_CACHE_POSITIONS", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    cache_positions: Option<u32>,
     #[command(flatten)]
     device: DeviceFlag,
 }
@@ -36,6 +40,8 @@ struct Plan {
     fit: Fit,
     /// The memory that one more machine would need to complete the swarm.
     missing_bytes: u64,
+    /// If it does not fit: the most positions of KV cache with which it would.
+    fits_with_positions: Option<u32>,
     /// `None` if it does not fit, or if this machine has no room to time a block.
     speed: Option<Speed>,
 }
@@ -74,22 +80,39 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         _ => Outline::read(&args.model)?.into_sketch(),
     };
     let (footprint, blocks) = (model.footprint(), model.info().blocks);
-    let machines = Vec::from_iter(args.memory.iter().map(|&given| {
-        let size = Budget::new(Some(given), footprint, blocks).size(None, None);
+    let machine = |given: ByteSize, positions| {
+        let size = Budget::new(Some(given), footprint, blocks, model.info().context).size(None, positions);
         let (holding, cache_positions) = size.unwrap_or((Holding::Any(0), 0));
         Machine { memory_bytes: given.0, span: length(holding), cache_positions }
-    }));
+    };
+    let machines = Vec::from_iter(args.memory.iter().map(|&given| machine(given, args.cache_positions)));
+    let wanted = args.cache_positions.unwrap_or(Footprint::useful_positions(model.info().context));
     let fit = Fit::of(machines.iter().map(|machine| machine.span).collect(), blocks);
     let missing_bytes = match fit.unheld {
         0 => 0,
-        unheld => memory(footprint, blocks, Holding::Any(unheld), Footprint::USEFUL_POSITIONS),
+        unheld => memory(footprint, blocks, Holding::Any(unheld), wanted),
     };
+    let holds_all = |&positions: &u32| {
+        let spans = args.memory.iter().map(|&given| u32::from(machine(given, Some(positions)).span));
+        spans.sum::<u32>() >= blocks.into()
+    };
+    let smaller =
+        (1..=wanted.min(model.info().context) / LEAST_POSITIONS).map(|steps| steps * LEAST_POSITIONS);
+    let fits_with_positions = smaller.rev().filter(|_| !fit.fits).find(holds_all);
     let can_time = fit.fits && 2 * footprint.block < free_bytes();
     if can_time {
         args.device.attach(&model, Work::BlocksAndHead, output)?;
     }
     let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into())).transpose()?;
-    let plan = Plan { model: model.info().name.clone(), blocks, machines, fit, missing_bytes, speed };
+    let plan = Plan {
+        model: model.info().name.clone(),
+        blocks,
+        machines,
+        fit,
+        missing_bytes,
+        fits_with_positions,
+        speed,
+    };
     if output.json {
         json_line(&plan)?
     } else {
@@ -173,10 +196,16 @@ impl fmt::Display for Plan {
         }
         if !fit.fits {
             let more = size(self.missing_bytes);
-            return writeln!(
+            writeln!(
                 f,
                 "It does not fit: {} of {blocks} blocks have no holder. One more machine with {more} would do.",
                 fit.unheld
+            )?;
+            let Some(positions) = self.fits_with_positions else { return Ok(()) };
+            let room = count(positions, "token");
+            return writeln!(
+                f,
+                "So would --cache-positions {positions} on each, which leaves {room} for all sessions together."
             );
         }
         let loss = match (fit.standbys, fit.survives_any_loss) {
@@ -223,7 +252,16 @@ mod tests {
     fn no_standby_is_promised_that_placement_may_miss() {
         let verdict = |spans: Vec<u16>| {
             let (model, fit) = ("m".into(), Fit::of(spans, 96));
-            Plan { model, blocks: 96, machines: Vec::new(), fit, missing_bytes: 0, speed: None }.to_string()
+            Plan {
+                model,
+                blocks: 96,
+                machines: Vec::new(),
+                fit,
+                missing_bytes: 0,
+                fits_with_positions: None,
+                speed: None,
+            }
+            .to_string()
         };
         assert!(verdict(vec![60, 36, 50, 46, 70, 26]).contains("1 standby for each block, and room for 2."));
         assert!(verdict([5, 7].repeat(16)).contains("0 standbys for each block."));

@@ -10,8 +10,10 @@ use crate::failure::BadInput;
 
 /// Less would not fit one session of ordinary length.
 pub const LEAST_POSITIONS: u32 = 1024;
-/// Compute runs out before a larger cache does.
+/// Compute runs out before a larger cache does, unless one session needs it.
 pub const MOST_POSITIONS: u32 = 65_536;
+/// A checkpoint may claim any context.
+const LONGEST_CONTEXT: u32 = 1 << 20;
 /// For the program's code, its messages, and what the allocator keeps. Busy peers were seen to take 54 MB.
 const PROGRAM_BYTES: u64 = 80_000_000;
 
@@ -21,6 +23,7 @@ pub struct Budget {
     is_binding: bool,
     footprint: Footprint,
     blocks: u16,
+    context: u32,
     gpu: Option<GpuBudget>,
 }
 
@@ -33,9 +36,9 @@ struct GpuBudget {
 }
 
 impl Budget {
-    pub fn new(given: Option<ByteSize>, footprint: Footprint, blocks: u16) -> Budget {
+    pub fn new(given: Option<ByteSize>, footprint: Footprint, blocks: u16, context: u32) -> Budget {
         let bytes = given.map_or_else(|| free_bytes() / 2, |size| size.0);
-        Budget { bytes, is_binding: given.is_some(), footprint, blocks, gpu: None }
+        Budget { bytes, is_binding: given.is_some(), footprint, blocks, context, gpu: None }
     }
 
     /// `given` then bounds the device's memory, and the machine's share stays within what it has to spare.
@@ -71,16 +74,15 @@ impl Budget {
         let fits = |holding, positions| {
             self.needed(holding, positions) <= self.bytes && self.gpu_shortage(holding, positions).is_none()
         };
-        let longest = || {
-            (1..=self.blocks)
-                .rfind(|&len| fits(Holding::Any(len), positions.unwrap_or(Footprint::USEFUL_POSITIONS)))
-        };
+        let useful = positions.unwrap_or(Footprint::useful_positions(self.context).max(LEAST_POSITIONS));
+        let longest = || (1..=self.blocks).rfind(|&len| fits(Holding::Any(len), useful));
         let chosen = match holding {
             Some(Holding::Any(len)) => Holding::Any(len.min(self.blocks)),
             Some(pinned) => pinned,
             None => Holding::Any(longest().unwrap_or(1)),
         };
-        let largest = || (LEAST_POSITIONS..=MOST_POSITIONS).rfind(|&positions| fits(chosen, positions));
+        let most = self.context.clamp(MOST_POSITIONS, LONGEST_CONTEXT);
+        let largest = || (LEAST_POSITIONS..=most).rfind(|&positions| fits(chosen, positions));
         let positions = positions.or_else(largest).unwrap_or(LEAST_POSITIONS);
         let refusal = |bytes: [u64; 2], whose: &str, advice: &str| {
             let ([needed, given], span) = (bytes.map(|bytes| ByteSize(bytes).display().si()), length(chosen));
@@ -146,7 +148,7 @@ mod tests {
 
     /// With `megabytes` beyond what the program takes.
     fn size(megabytes: u64, holding: Option<Holding>, positions: Option<u32>) -> Option<(Holding, u32)> {
-        Budget::new(Some(ByteSize::mb(megabytes) + PROGRAM_BYTES), FOOTPRINT, 80)
+        Budget::new(Some(ByteSize::mb(megabytes) + PROGRAM_BYTES), FOOTPRINT, 80, 32_768)
             .size(holding, positions)
             .ok()
     }
@@ -160,11 +162,20 @@ mod tests {
     }
 
     #[test]
+    fn a_short_context_leaves_room_for_blocks_and_a_long_one_gets_a_cache_that_holds_it() {
+        let size = |gigabytes, context| {
+            Budget::new(Some(ByteSize::gb(gigabytes)), FOOTPRINT, 80, context).size(None, None).unwrap()
+        };
+        assert_eq!([4096, 32_768].map(|context| length(size(8, context).0)), [10, 8]);
+        assert_eq!(size(900, 131_072), (Holding::Any(80), 131_072));
+    }
+
+    #[test]
     fn a_gpu_bounds_the_span_and_spares_the_machine_its_blocks() {
         let size = |gpu_gigabytes, gpu_blocks, holding| {
             let needs = DeviceMemory { free: 0, block: 500_000_000, head: 900_000_000, working: 600_000_000 };
             let gpu = Some(GpuBudget { bytes: ByteSize::gb(gpu_gigabytes).0, needs, blocks: gpu_blocks });
-            let budget = Budget { gpu, ..Budget::new(Some(ByteSize::gb(8)), FOOTPRINT, 80) };
+            let budget = Budget { gpu, ..Budget::new(Some(ByteSize::gb(8)), FOOTPRINT, 80, 32_768) };
             budget.size(holding, None).ok().map(|(holding, _)| length(holding))
         };
         assert_eq!([24, 140, 1].map(|gigabytes| size(gigabytes, 80, None)), [Some(39), Some(80), None]);

@@ -322,7 +322,7 @@ impl Args {
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
         let (model, wanted) = (&node.model, self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)));
         let size = |device: Option<&dyn Device>| {
-            Budget::new(self.memory, model.footprint(), all.end)
+            Budget::new(self.memory, model.footprint(), all.end, model.info().context)
                 .with_device(self.memory, device)
                 .size(wanted, cache_positions)
         };
