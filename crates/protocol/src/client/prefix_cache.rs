@@ -72,6 +72,8 @@ pub(super) struct Retained {
     pub tap: Option<u16>,
     /// The most inputs that it had, and the most positions that it had computed.
     pub reach: (u32, u32),
+    /// Its user hung up before the first token.
+    pub was_given_up: bool,
     /// The client's own copy of its inputs.
     pub inputs: Option<ActivationLog>,
 }

@@ -44,6 +44,8 @@ pub(super) struct Replica {
     pub phase: Phase,
     pub purpose: Purpose,
     parent: Option<Parent>,
+    /// See [`Held::resumes_prefill`](super::planner::Held::resumes_prefill).
+    pub resumes_prefill: bool,
     /// By its last status, when the session was `seen_length` long.
     received: u32,
     computed: u32,
@@ -141,6 +143,7 @@ impl Replica {
             phase: Phase::Cached,
             purpose: Purpose::Idle,
             parent,
+            resumes_prefill: false,
             received: positions,
             computed: positions,
             seen_length: 0,

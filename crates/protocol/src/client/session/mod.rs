@@ -296,6 +296,7 @@ impl Session {
                     Purpose::Target | Purpose::Idle => false,
                 }
         });
+        retained.iter_mut().for_each(|(_, it)| it.was_given_up = self.stream.phase == Phase::Prefilling);
         if self.inherited == 0 {
             retained.iter_mut().for_each(|(_, it)| it.inputs = None);
         }
