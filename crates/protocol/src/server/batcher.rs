@@ -8,10 +8,10 @@ use std::time::Duration;
 use super::backfill::Backfill;
 use super::budget::{Budget, Conditions};
 use super::catch_up::Leaders;
+use super::price::RowTime;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
 use super::step_shares::StepShares;
-use crate::feed::DECODE_ROWS;
 use crate::health::{EventLoopLag, Speed};
 use crate::limits::LONGEST_TOKEN;
 use crate::scheduler::{Scheduler, Turn};
@@ -52,6 +52,7 @@ pub(super) struct Batcher {
     steps_in_a_row: u16,
     /// How long it has spent on anything but decode steps.
     pub bulk_time: Duration,
+    pub row_time: RowTime,
 }
 
 impl Batcher {
@@ -73,6 +74,7 @@ impl Batcher {
             hurried_in_a_row: 0,
             steps_in_a_row: 0,
             bulk_time: Duration::ZERO,
+            row_time: RowTime::default(),
         }
     }
 
@@ -81,7 +83,9 @@ impl Batcher {
         let backlog = replica.backlog();
         let owed = backlog.max(replica.promised().saturating_sub(replica.begun));
         let class = match replica.class() {
-            class if owed > DECODE_ROWS || class == Class::Background && backlog > 0 => Some(class),
+            class if !replica.inputs.step().covers(owed) || class == Class::Background && backlog > 0 => {
+                Some(class)
+            }
             _ => (backlog > 0).then_some(Class::Decode),
         };
         self.has_news |= backlog > 0;
@@ -133,6 +137,11 @@ impl Batcher {
             .filter(|&class| class == Class::Repair || class == Class::Prefill)
             .and_then(ahead)
             .unwrap_or(0.0)
+    }
+
+    /// How many replicas wait in a class.
+    pub fn waiting(&self, class: Class) -> usize {
+        self.scheduler.jobs(class).count()
     }
 
     /// How long all queued repairs and prefills will take.
@@ -355,7 +364,10 @@ impl Batcher {
                 return Turn::Used(0.0);
             }
             replica.queued = None;
-            batch.push((id, replica.begin(now, replica.backlog())));
+            let job = replica.begin(now, replica.backlog());
+            self.row_time.all += from_ms(budget.cost.rows_ms(job.span, job.start, job.positions));
+            self.row_time.drafts += from_ms(budget.cost.rows_ms(job.span, job.start, job.drafts));
+            batch.push((id, job));
             Turn::Done(0.0)
         });
     }
