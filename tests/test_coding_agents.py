@@ -171,13 +171,14 @@ def test_ollama_s_embeddings_are_openai_s_and_a_model_that_thinks_says_so(gatewa
     assert "thinking" not in client.show(MODEL).capabilities and "thinking" in ollama.Client(actor.url).show("actor").capabilities
 
 
-def test_a_stream_that_waits_has_events_and_a_caller_who_asks_again_goes_on_where_it_was(swarm):
-    for _ in range(3):
+@pytest.mark.parametrize("peers, words", [(3, 1000), (1, 260)], ids=["much is left", "little is left"])
+def test_a_stream_that_waits_has_events_and_a_caller_who_asks_again_goes_on_where_it_was(swarm, peers, words):
+    for _ in range(peers):
         swarm.serve("0..8", "--position-ms 2")
-    gateway, messages = swarm.gateway(), [{"role": "user", "content": "cod " * 1000}]
+    gateway, messages = swarm.gateway(), [{"role": "user", "content": "cod " * words}]
     with gateway.anthropic.messages.stream(model=MODEL, messages=messages, max_tokens=2) as stream:
         assert stream.response.headers["x-accel-buffering"] == "no"
         assert next(event for event in stream if event.type == "content_block_delta").delta.text == ""
     response = request(f"{gateway.url}/v1/messages", "POST", {"messages": messages, "stream": True}, {"x-api-key": "unused"})
     first = next(notice for line in response if line.startswith(b":") and (notice := json.loads(line[1:]))["event"] == "progress")
-    assert first["done"] >= 8 * PAGE
+    assert first["done"] >= 6 * PAGE

@@ -76,10 +76,9 @@ fn replace_ollama_images(message: &mut Value) -> Option<&'static str> {
     let has_images = message["images"].as_array().is_some_and(|images| !images.is_empty());
     let is_shown = message["role"] == "user" || message["role"] == "tool";
     let text = message["content"].as_str().or(message["content"].is_null().then_some(""))?;
-    (has_images && is_shown).then(|| format!("{}\n{text}", note("image"))).map(|content| {
-        (message["content"], message["images"]) = (content.into(), Value::Null);
-        "image"
-    })
+    let content = (has_images && is_shown).then(|| format!("{}\n{text}", note("image")))?;
+    (message["content"], message["images"]) = (content.into(), Value::Null);
+    Some("image")
 }
 
 fn note(kind: &str) -> String {

@@ -364,6 +364,10 @@ impl Pipeline {
         }
         let hops: Vec<_> =
             self.replicas.target.iter().filter_map(|hop| self.replicas.get(hop.epoch)).collect();
+        // Its prefill has begun already, and its peers' loads may count it twice.
+        if hops.iter().any(|hop| hop.resumes_prefill) {
+            return false;
+        }
         let time = |hop: &&Replica| {
             let (load, computed) = (shared.cost_model.load(&hop.advert), hop.progress(length).1);
             let compute_ms = load.cost.rows_ms(hop.span, computed, length - computed);
