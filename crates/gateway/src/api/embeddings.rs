@@ -20,6 +20,8 @@ pub enum Encoding {
     Base64,
 }
 
+type ReadPrompts = fn(&mut Fields, &Model) -> Result<Vec<Vec<u32>>, ApiError>;
+
 pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
     let prompts = |fields: &mut Fields, model: &Model| order::prompts(fields, "input", model);
@@ -39,7 +41,7 @@ pub async fn answer(
     caller: Caller,
     mut fields: Fields,
     encoding: Encoding,
-    prompts: fn(&mut Fields, &Model) -> Result<Vec<Vec<u32>>, ApiError>,
+    prompts: ReadPrompts,
     write: impl FnOnce(Vec<Value>, usize) -> Value,
 ) -> Result<Response, ApiError> {
     let model = caller.model().clone();
