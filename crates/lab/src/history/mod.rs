@@ -22,7 +22,7 @@ pub(crate) use periods::Periods;
 pub use relay_protocol::Spent;
 pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Stray, Token};
 pub use shortage::Shortage;
-pub use stock::{Kept, Stock};
+pub use stock::{Copies, Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
 pub use upkeep::{Role, Upkeep};
 pub(crate) use wait::Wait;

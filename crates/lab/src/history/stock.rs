@@ -19,6 +19,20 @@ pub struct Stock {
     pub client_activations: Kept,
     /// A client's tables.
     pub client_table_bytes: Kept,
+    /// How many hops could be replaced without a replay.
+    #[serde(default)]
+    pub copies: Copies,
+}
+
+/// The hops of all sessions that have had a token, and the copies of their inputs on other peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// How many hops there are.
+    pub hops: u32,
+    /// Those that have standbys for all their blocks.
+    pub begun: u32,
+    /// Those whose standbys also have all but the last few rows.
+    pub current: u32,
 }
 
 /// How much of something a node keeps.

@@ -1,5 +1,6 @@
 //! A run's scores, as `docs/SCENARIOS.md` defines them, and a few that help to explain those.
 
+mod copies;
 mod figure;
 mod heal;
 mod idle_chain;
@@ -94,6 +95,12 @@ pub struct Scores {
     pub unharmed_pace_p99: Figure,
     /// How often a peer gave up blocks, from time 0 on.
     pub peer_moves: usize,
+    /// The share of hops that had a current copy, over the scored window of a simulation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied_share: Option<f64>,
+    /// The share whose copy was still filling, or had fallen behind.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filling_share: Option<f64>,
     /// What a simulated node kept in the scored window.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub memory: Option<Memory>,
@@ -193,6 +200,8 @@ impl Scores {
             unharmed_pace_p50: unharmed.percentile(50),
             unharmed_pace_p99: unharmed.percentile(99),
             peer_moves: timeline.moves().filter(|(_, moved)| moved.ms >= 0).count(),
+            copied_share: copies::share(history, &window, |it| it.current),
+            filling_share: copies::share(history, &window, |it| it.begun.saturating_sub(it.current)),
             memory: Memory::of(history, window.clone()),
             wear: Wear::of(history, &scored, window.end),
             late_p99_ms: Figure(run.late_p99_ms),

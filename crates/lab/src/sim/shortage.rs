@@ -107,7 +107,7 @@ impl Simulation {
         best.into_iter().map(|blocks| blocks.into_iter().min().unwrap_or(0)).collect()
     }
 
-    fn running(&self, node: Node) -> Option<&Process> {
+    pub(super) fn running(&self, node: Node) -> Option<&Process> {
         let process = self.shards[self.layout.shard(node)].processes[self.layout.seat(node)].as_deref();
         process.filter(|process| process.frozen.is_none())
     }

@@ -33,6 +33,7 @@ impl Simulation {
             peer_table_bytes: Kept::of(peers.iter().map(|it| it.table_bytes)),
             client_activations: Kept::of(clients.iter().map(|it| it.activations)),
             client_table_bytes: Kept::of(clients.iter().map(|it| it.table_bytes)),
+            copies: self.count_copies(),
         });
     }
 }

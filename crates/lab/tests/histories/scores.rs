@@ -1,6 +1,6 @@
 //! Scores against sums done by hand.
 
-use relay_lab::history::{End, Kept, Spent, Stock};
+use relay_lab::history::{Copies, End, Kept, Spent, Stock};
 use relay_lab::scenario::{Scenario, Turns};
 use relay_lab::score::{Figure, idle_chain_ms};
 use serde_json::json;
@@ -138,4 +138,17 @@ fn a_long_run_holds_its_last_20_minutes_against_minutes_10_to_30() {
     assert_eq!([wear.early.pace_p50, wear.late.pace_p50], [200.0, 700.0].map(Figure));
     let kept = [wear.early, wear.late].map(|it| it.memory.unwrap().peer_table_bytes);
     assert_eq!(kept, [Kept { mean: 20, peak: 60 }, Kept { mean: 90, peak: 180 }]);
+}
+
+#[test]
+fn copies_are_scored_over_all_hops_of_the_scored_window() {
+    let mut story = Story::new();
+    assert_eq!(story.scores().copied_share, None);
+    let window = story.scenario.scored_ms();
+    for (ms, hops, begun, current) in
+        [(window.start, 10, 10, 10), (window.start + 1, 30, 24, 20), (window.end, 9, 0, 0)]
+    {
+        story.history.stocks.push(Stock { ms, copies: Copies { hops, begun, current }, ..Stock::default() });
+    }
+    assert_eq!((story.scores().copied_share, story.scores().filling_share), (Some(0.75), Some(0.1)));
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod charges;
+mod copies;
 mod cuts;
 mod detours;
 mod hostile;

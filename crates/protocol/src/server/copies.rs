@@ -12,12 +12,34 @@ use super::kv_store::Standing;
 use super::replica::Replica;
 use super::reputation::Owner;
 use crate::spec::{COPIES_FILL, STANDBYS_FILL};
-use crate::{Refusal, ReplicaId, Role, SourceIp, Span, Time};
+use crate::{NodeId, Refusal, ReplicaId, Role, SessionId, SourceIp, Span, Time};
 
 /// While memory is short, a client or an address keeps no more than this share of all standbys' rows from others.
 const LARGEST_SHARE: f32 = 0.25;
 
+/// What a peer keeps for one hop of a session, or for a part of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standby {
+    /// Whose session it is.
+    pub client: NodeId,
+    /// The client's name for the session.
+    pub session: SessionId,
+    /// The blocks that it could take over.
+    pub span: Span,
+    /// How many of its inputs are here.
+    pub rows: u32,
+}
+
 impl Server {
+    pub fn live_standbys(&self) -> impl Iterator<Item = Standby> {
+        self.table.live.values().filter(|it| it.spec.role == Role::Standby).map(|it| Standby {
+            client: it.client,
+            session: it.spec.id.session,
+            span: it.open.span,
+            rows: it.inputs.end(),
+        })
+    }
+
     /// The share of the memory for rows that is claimed.
     pub(super) fn rows_share(&self) -> f32 {
         (rows(self.table.claimants()) / self.table.store().most_rows().max(1) as f32).min(1.0)
