@@ -25,6 +25,8 @@ pub(super) struct Ground {
     pub nodes_key: Key,
     pub trace: Option<Trace>,
     pub has_late_timers: bool,
+    /// See [`core_wait`](super::lateness::core_wait).
+    pub core_wait_ms: Option<f64>,
     /// Whether the scored window is under way.
     pub is_scored: bool,
 }

@@ -31,6 +31,8 @@ pub(super) struct Process {
     pub frozen: Option<Vec<Stimulus>>,
     /// On a shared core, what has come since its timer fell due, and waits with that timer for its turn.
     pub behind_timer: Vec<Stimulus>,
+    /// On a busy machine, what has come since it was woken, and waits with it for a core.
+    pub awaiting_core: Vec<Stimulus>,
     pub software: Software,
     pub processor: Processor,
     pub dht: Dht,
@@ -67,6 +69,8 @@ pub(super) enum Alarm {
     Remind(Wave),
     /// For [`KeepWarm`].
     Filler,
+    /// Its wait for a core is over.
+    Core,
 }
 
 impl Software {
@@ -107,6 +111,7 @@ impl Process {
             has_left: false,
             frozen: None,
             behind_timer: Vec::new(),
+            awaiting_core: Vec::new(),
             software,
             processor,
             dht: Dht::new(node),
