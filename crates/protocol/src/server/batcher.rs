@@ -217,16 +217,21 @@ impl Batcher {
         self.running = Some(Running::new(now, purpose, replicas, jobs, self.speed.cost()));
     }
 
+    /// See [`Machine::on_worked`](crate::Machine::on_worked).
+    pub fn on_worked(&mut self, time: Duration) {
+        self.running.iter_mut().for_each(|running| running.worked = time);
+    }
+
     /// Times the batch that has ended, and returns the jobs that are done. `lag` is how late this node hears of things.
     pub fn finish(&mut self, now: Time, lag: &EventLoopLag, jobs: Vec<Job>) -> Batch {
         self.stride = if lag.is_contended() { u16::MAX } else { self.least_stride };
         let lag = lag.mean();
-        let Running { replicas, purpose, began, .. } = self.running.take().expect("a batch was under way");
-        // Lag strikes all the peers of a machine. If it passed for slowness, their sessions would all migrate at once.
-        // In the first few blocks of a batch it would weigh most.
-        let took = now - began;
+        let Running { replicas, purpose, began, worked, .. } =
+            self.running.take().expect("a batch was under way");
+        // Lag comes by chance. If it passed for slowness, sessions would keep migrating, and peers moving (journal/waiting-for-a-core.md).
+        let took = worked.min(now - began);
         if !took.is_zero() && jobs.iter().all(Job::is_done) {
-            self.speed.observe(BatchShape::of(&jobs), took.saturating_sub(lag).max(took / 4));
+            self.speed.observe(BatchShape::of(&jobs), took);
         }
         (self.has_news, self.lag) = (true, lag);
         let mut batch: Batch = replicas.into_iter().zip(jobs).collect();

@@ -1,5 +1,7 @@
 //! Hands batches to the worker, and their results to the replicas. The [`batcher`](super::batcher) chooses them.
 
+use std::time::Duration;
+
 use relay_model::PAGE_POSITIONS;
 
 use super::budget::Conditions;
@@ -25,6 +27,11 @@ impl Server {
             }
         }
         own_answers
+    }
+
+    /// See [`Machine::on_worked`](crate::Machine::on_worked).
+    pub fn on_worked(&mut self, time: Duration) {
+        self.batcher.on_worked(time);
     }
 
     /// See [`Peer::rows_wait_from`].

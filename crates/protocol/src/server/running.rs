@@ -10,6 +10,8 @@ pub(super) struct Running {
     pub replicas: Vec<ReplicaId>,
     pub purpose: Purpose,
     pub began: Time,
+    /// How long the worker took, once the driver has said so.
+    pub worked: Duration,
     predicted: Duration,
     pub blocks: Span,
     is_interrupted: bool,
@@ -29,7 +31,15 @@ pub(super) enum Purpose {
 impl Running {
     pub fn new(now: Time, purpose: Purpose, replicas: Vec<ReplicaId>, jobs: &[Job], cost: Cost) -> Running {
         let (predicted, blocks) = (cost.of_batch(jobs), Job::blocks_of(jobs));
-        Running { replicas, purpose, began: now, predicted, blocks, is_interrupted: false }
+        Running {
+            replicas,
+            purpose,
+            began: now,
+            worked: Duration::MAX,
+            predicted,
+            blocks,
+            is_interrupted: false,
+        }
     }
 
     /// When it is expected to end.
