@@ -43,6 +43,8 @@ pub struct Compute {
     is_interrupted: Arc<AtomicBool>,
     /// What one position takes in one block, by recent work.
     unit_time: Duration,
+    /// How long the last work took, by its own clock.
+    pub worked: Duration,
     edge: Option<Arc<dyn Edge>>,
     alarm: Alarm,
 }
@@ -65,6 +67,7 @@ struct Outcome {
     answers: Vec<Computed>,
     began: Instant,
     delay: Duration,
+    took: Duration,
     unit_time: Option<Duration>,
 }
 
@@ -89,6 +92,7 @@ impl Compute {
             stride: 1,
             is_interrupted: Arc::default(),
             unit_time: INLINE,
+            worked: Duration::ZERO,
             edge,
             alarm,
         }
@@ -191,7 +195,8 @@ impl Compute {
                     (Ok(None), worker.sample_together(&samples))
                 }
             };
-            Outcome { worker, result, answers, began, delay, unit_time: running.elapsed().checked_div(units) }
+            let took = running.elapsed();
+            Outcome { worker, result, answers, began, delay, took, unit_time: took.checked_div(units) }
         };
         if inline {
             return self.hold(run());
@@ -214,6 +219,9 @@ impl Compute {
         self.worker = Some(outcome.worker);
         // One run that lost its core for a while must not send the next ones to another thread.
         self.unit_time = outcome.unit_time.map_or(self.unit_time, |took| took.min(2 * self.unit_time));
+        // An edge stands for the hardware. Real work that overruns its time is the lateness of the machine that emulates it.
+        let is_emulated = self.edge.is_some() && !outcome.delay.is_zero();
+        self.worked = if is_emulated { outcome.delay } else { outcome.took.max(outcome.delay) };
         self.stage = Stage::Idle;
         self.answers.extend(outcome.answers);
         if let Some(computed) = outcome.result? {

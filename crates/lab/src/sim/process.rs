@@ -196,6 +196,11 @@ impl Processor {
         Some(sooner)
     }
 
+    /// How long the piece under way has taken, if it is `due` then.
+    pub fn time_of(&self, due: Nanos) -> Option<Duration> {
+        self.running.as_ref().filter(|it| it.due == due).map(|it| Duration::from_nanos(due - it.began))
+    }
+
     /// The answer to the piece under way, if that is `due` then.
     pub fn finish(&mut self, due: Nanos, model: &Model) -> Option<Computed> {
         let Running { work, lie, .. } = self.running.take_if(|running| running.due == due)?;

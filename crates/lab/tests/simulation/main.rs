@@ -1,6 +1,7 @@
 //! The protocol in the simulator, and the simulator itself.
 
 mod admission;
+mod busy_machines;
 mod charges;
 mod cuts;
 mod detours;
