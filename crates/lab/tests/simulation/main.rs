@@ -5,6 +5,7 @@ mod busy_machines;
 mod charges;
 mod cuts;
 mod detours;
+mod drafts;
 mod hostile;
 mod known_issues;
 mod liars;
