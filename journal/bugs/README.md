@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 35
+## Open: 32
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
@@ -26,10 +26,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
-- [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
-- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
-- [P9h4. A cut between distant peers still pauses long sessions for over 10 s](p9h4-a-cut-under-long-sessions.md)
-- [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
+- [P9h5. A cut between peers that are 800 ms apart is called `capacity`](p9h5-a-cut-between-the-most-distant-peers.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
@@ -40,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 310
+## Fixed: 314
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -304,12 +301,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
+- [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
 - [P9g. A verified session that starts anew was told `capacity` beside ample room](p9g-starting-anew-called-capacity.md)
+- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
+- [P9h4. A cut between distant peers still pauses long sessions for over 10 s](p9h4-a-cut-under-long-sessions.md)
 - [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
 - [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
 - [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
 - [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
+- [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)

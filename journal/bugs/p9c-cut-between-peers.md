@@ -11,7 +11,7 @@ begun. That copy starts from the first row, and until it reached the last, the s
 
 **Fix.** The silences of one wait's routes add up (`pipeline/hop_silence.rs`). Rows that have reached the client for a bridge count as the source's
 progress, at their expected rate. Once a second route lies across a cut, no hedge replaces it while its bridge keeps that rate. A wait that needs a
-bridge is called `repairing`.
+bridge is called `repairing`. [A cheaper bridge](../bridges.md) has since replaced all but the last of these rules.
 
 **Test.** `a_cut_between_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/notices.rs`, which now also demands that no wait lasts over
 10 s. On its first seed the longest fell from 23.3 s to 4.9.

@@ -1,6 +1,6 @@
 # P9f. A session can wait over 10 s where no peer reaches any other
 
-**Status:** open (waits)
+**Status:** fixed
 
 **How it showed.** In random worlds, all links between peers were cut after the first token, and the client reached every peer. In 6 of 300 a token
 then took over 10 s. With a liar, crashes and frozen peers as well, 17 of 4,000 worlds with random cuts took a minute for a token, ran out of time, or
@@ -14,14 +14,14 @@ A first bridge goes up after 1.5 s, unless two time-outs are longer. A bridged h
 Of 1,000 worlds with all links cut, 18 had a long wait, and now two have (628 and 933). Those were not traced. Worlds with a liar and crashes as well were not run again.
 
 With taps and copies, 14 of seeds 0 to 3,999 have one. All that were looked at have a prompt of 400 tokens and links that hold messages up. In the three that were traced, a bridge
-[sends all rows again](p9p-a-bridge-sends-all-rows-again.md), which takes over 3 s, and a change of route or a cut back then makes it start anew. Left to try: start a bridge at the first row that its reader lacks.
+[sends all rows again](p9p-a-bridge-sends-all-rows-again.md), which takes over 3 s, and a change of route or a cut back then makes it start anew.
+
+**Fix.** [Bridges keep no log](../bridges.md), come before any hedge, and carry confirmations. A session whose peers are cut off from each other waits 1.5 s for a hop that has missed an answer.
 
 **Test.** `a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`, and
-`so_does_it_in_thousands_of_further_worlds` after it, which is expected to fail.
+`so_does_it_in_thousands_of_further_worlds` after it.
 
 **Attacked.** Independently, by reading and with the fuzzer only. A reader that claims two silent sources can have those sources' rows to honest readers carried by the client for 15 s. That was not run.
 In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
-**Cost.** For up to 15 s after such a cut, the client may carry rows that also get through directly.
-
-**Known issue.** If the peers of a long chain cannot reach each other at all, although the client reaches them, a session can now and then pause for over 10 s.
+**Cost.** For up to 15 s after such a cut, the client may carry rows that also get through directly, and a peer that really dies is replaced 1.5 s later.

@@ -187,6 +187,32 @@ fn a_cut_between_distant_peers_is_not_called_a_shortage() {
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
 }
 
+#[test]
+fn a_cut_between_very_distant_peers_is_bridged_within_ten_seconds() {
+    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[400]]"));
+}
+
+#[test]
+fn a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too() {
+    let world = include_str!("worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 6")
+        .replace("[[20]], jitter = 0.1", "[[200]], jitter = 0.1, real_transport = true")
+        .replace("median = 32, sigma = 0, max = 32", "median = 600, sigma = 0.5, max = 1500")
+        .replace("up_mbit = 1000", "up_mbit = 40");
+    cut_between_peers_is_no_shortage(&world);
+}
+
+#[test]
+fn a_cut_between_peers_is_bridged_in_time_although_the_client_s_uplink_is_thin() {
+    let world = include_str!("worlds/roomy.toml")
+        .replace("sessions = 30", "sessions = 2")
+        .replace("position_bytes = 16384", "position_bytes = 4096")
+        .replace("median = 32, sigma = 0, max = 32", "median = 500, sigma = 0, max = 500")
+        .replace("share = 1, regions = [1], up_mbit = 1000", "share = 1, regions = [1], up_mbit = 2");
+    cut_between_peers_is_no_shortage(&world);
+}
+
 /// Passes on each stall that a user is told of.
 struct Stalls(Sender<Stall>);
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 use relay_protocol::*;
 
 use crate::bench::*;
@@ -494,11 +495,10 @@ fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
     all_end_well(with_peers_parted);
 }
 
-// Known issue: journal/bugs/p9f-many-bridges.md
 #[test]
-#[should_panic(expected = "it hangs")]
 fn so_does_it_in_thousands_of_further_worlds() {
-    (300..10_000)
+    (300..10_000_u64)
+        .into_par_iter()
         .for_each(|seed| run_changed(seed, with_peers_parted).unwrap_or_else(|error| panic!("{error}")));
 }
 

@@ -6,7 +6,7 @@ use crate::{NodeId, Time};
 /// Beyond this many links, the one that was silent longest ago is forgotten.
 const MOST_LINKS: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct CutLinks(Vec<(Link, Time)>);
 
 /// From one hop's peer to the next one's.
@@ -24,12 +24,25 @@ impl CutLinks {
         self.0.push((link, now));
     }
 
-    /// Whether a link should be bridged without waiting for its silence. One silent link may be the fault of either end, so it says
-    /// nothing of others. Several show a cut, which probably parts their ends from other peers too.
+    /// Notes that a link's reader has heard its source after all.
+    pub fn forget(&mut self, link: Link) {
+        self.0.retain(|&(other, _)| other != link);
+    }
+
+    /// Whether a link should be bridged without waiting for its silence.
     pub fn is_likely_cut(&self, now: Time, link: Link) -> bool {
-        let recent = || self.0.iter().filter(|&&(_, at)| now - at < CUT_MEMORY).map(|&(link, _)| link);
-        recent().any(|it| it == link)
-            || recent().count() > 1 && recent().any(|it| it.source == link.source || it.reader == link.reader)
+        let shares_an_end = |it: Link| it.source == link.source || it.reader == link.reader;
+        self.recent(now).any(|it| it == link) || self.show_a_cut(now) && self.recent(now).any(shares_an_end)
+    }
+
+    /// One silent link may be the fault of either end, so it says nothing of others. Several show a cut, which probably parts their
+    /// ends from other peers too.
+    pub fn show_a_cut(&self, now: Time) -> bool {
+        self.recent(now).count() > 1
+    }
+
+    fn recent(&self, now: Time) -> impl Iterator<Item = Link> {
+        self.0.iter().filter(move |&&(_, at)| now - at < CUT_MEMORY).map(|&(link, _)| link)
     }
 }
 

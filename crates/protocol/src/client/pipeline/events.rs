@@ -6,46 +6,15 @@ use std::time::Duration;
 use rand::RngExt;
 use relay_model::PAGE_POSITIONS;
 
-use super::cut_links::Link;
 use super::flow::Arrival;
-use super::hop_silence::LEAST_PATIENCE_PART;
 use super::{Dispute, Pipeline, ring};
 use crate::client::progress::Progress;
 use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
 use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER};
-use crate::time::{from_ms, to_ms};
+use crate::time::to_ms;
 use crate::{Class, Coordinates, Message, NodeId, Refusal, Status, Time};
-
-/// A hop's first question to its source waits for the handshakes.
-const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
-/// The link between two hops has failed once the source has answered the client but not its reader for this long, beyond a dial.
-const LINK_SILENCE: Duration = Duration::from_secs(1);
-/// The client carries a hop's rows once that has not heard its source for this long, unless their time-outs alone are longer.
-const BRIDGE_PATIENCE: Duration = Duration::from_millis(1500);
-
-/// For how long a hop may go without hearing its source.
-#[derive(Clone, Copy)]
-struct SourceWatch {
-    /// Until the client carries the rows.
-    patience: Duration,
-    /// Until the wait is put down to a cut.
-    cut_after: Option<Duration>,
-    /// None where the rows come from the ring's last hop.
-    link: Option<Link>,
-}
-
-impl SourceWatch {
-    fn new(now: Time, shared: &Shared, source: &Replica, reader: &Replica) -> SourceWatch {
-        let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
-        SourceWatch {
-            patience: (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts)),
-            cut_after: cut_after(shared, source, reader),
-            link: (reader.span.start > 0).then(|| Link { source: source.peer(), reader: reader.peer() }),
-        }
-    }
-}
 
 impl Pipeline {
     pub fn on_message(
@@ -62,6 +31,9 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
+                if self.carry(now, shared, progress, id.epoch, *serial, rows) {
+                    return;
+                }
                 let replica = self.replicas.get_mut(id.epoch).expect("just seen");
                 match self.flow.on_outputs(progress, replica, *serial, rows, *is_forwarded) {
                     Arrival::Last => {
@@ -132,7 +104,6 @@ impl Pipeline {
         self.replicas.iter_mut().for_each(Replica::forgive);
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
-        self.hop_silence = Default::default();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             let has_served = replica.provenance.has_served_before(length - 1);
@@ -230,17 +201,15 @@ impl Pipeline {
             (self.route().iter().any(|hop| hop.epoch == epoch), replica.span.end == self.blocks.end);
         let source = replica.source().and_then(|epoch| self.replicas.get(epoch));
         let live_source = source.filter(|it| !shared.detector.is_suspect(it.peer()));
-        let send_ms =
-            |it: &Replica| shared.cost_model.row_send_ms(&it.advert, length, replica.advert.coordinates);
+        let send_ms = |it: &Replica| match replica.bridge {
+            Some(_) => shared
+                .row_receive_ms(&it.advert, length)
+                .max(shared.own_row_ms() + shared.path_row_ms(&replica.advert)),
+            None => shared.cost_model.row_send_ms(&it.advert, length, replica.advert.coordinates),
+        };
         let upstream = live_source
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
-        // An earlier status may speak of an earlier source.
-        let watch = live_source
-            .filter(|_| replica.exchange.is_since_rewiring(status.serial))
-            .map(|it| SourceWatch::new(now, shared, it, replica));
-        let ends = live_source.map(|it| [it.peer(), replica.peer()]);
-        let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
             is_in_route && is_overdue && replica.is_warning(shared, status, it, progress.pace_ms)
@@ -251,7 +220,7 @@ impl Pipeline {
         let has_new_rows =
             status.received.min(length) > replica.progress(length).0.max(replica.feeder.until());
         if let Some(source) = source.filter(|_| {
-            progress.delivered == 0 && has_new_rows && replica.is_active() && !replica.feeder.is_bridged()
+            progress.delivered == 0 && has_new_rows && replica.is_active() && replica.bridge.is_none()
         }) {
             shared.coverage.presences.on_passed_rows(now, source.peer());
         }
@@ -265,55 +234,14 @@ impl Pipeline {
                 Some(_) => Awaited::Bulk { received: self.outputs().end() },
                 None => Awaited::Step,
             });
+        let copied = self.flow.wanted_of(&self.replicas, replica);
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         replica.on_status(now, shared, status, length, upstream, awaited);
-        let saved = self.flow.end(replica.span.start).unwrap_or(0);
-        replica.delays.on_carried(replica.feeder.on_saved(now, saved, carry_ms));
-        let copied = self.flow.end(replica.span.end);
         if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
             replica.copy_serial += 1;
         }
-        let silence = Duration::from_millis(status.source_silent_ms.into());
-        let silence = ends.map_or(silence, |ends| silence_of_link(now, shared, ends, silence));
-        self.watch_source(now, progress, epoch, silence, watch);
-    }
-
-    /// Bridges the way from a hop's source if the hop has not heard that for too long. There is no `watch` unless the source is live and current.
-    fn watch_source(
-        &mut self,
-        now: Time,
-        progress: &Progress<'_>,
-        epoch: u32,
-        silence: Duration,
-        watch: Option<SourceWatch>,
-    ) {
-        let is_in_route = self.route().iter().any(|hop| hop.epoch == epoch);
-        let replica = self.replicas.get_mut(epoch).expect("just seen");
-        let (patience, link) = (watch.map(|it| it.patience), watch.and_then(|it| it.link));
-        let cut_after = watch.and_then(|it| it.cut_after);
-        if is_in_route {
-            let was_bridged = replica.feeder.is_bridged();
-            replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
-            if let Some(link) = link {
-                if patience.is_some_and(|it| silence > it / LEAST_PATIENCE_PART)
-                    && replica.feeder.is_bridged()
-                {
-                    self.cut_links.add(now, link);
-                } else if self.cut_links.is_likely_cut(now, link) {
-                    replica.feeder.bridge();
-                }
-            }
-            // Between distant peers a bridge is due only after the wait must have been given its reason.
-            let is_cut = progress.delivered > 0 && cut_after.is_some_and(|it| silence > it);
-            if !was_bridged && (is_cut || replica.feeder.is_bridged()) {
-                self.state.on_link_failed(now);
-            }
-        } else {
-            replica.feeder.end_bridge();
-            if let Some(link) = link.filter(|_| patience.is_some_and(|it| silence > it)) {
-                self.cut_links.add(now, link);
-            }
-        }
+        self.watch_source(now, shared, progress, status);
+        self.subscribe_bridges(now);
     }
 
     /// Plans again if a hop's bulk comes from another region far more slowly than their links allow, as it does where packets are lost.
@@ -325,6 +253,7 @@ impl Pipeline {
         let is_held_by_path = far_ms > 0.0
             && source.progress(length).1 > status.received + PAGE_POSITIONS
             && !reader.feeder.has_part()
+            && reader.bridge.is_none()
             && [source, reader].iter().all(|it| it.delays.queue_ms() < to_ms(NOTABLE_PAUSE));
         let receive_ms = transfer_ms(shared.config.position_bytes, reader.advert.link.down_mbit);
         let links_ms = shared.cost_model.predict(&source.advert, length, 0.0).row_send.max(receive_ms);
@@ -413,22 +342,6 @@ impl Pipeline {
     }
 }
 
-/// The part of a `silence` between two peers in which the client heard both. The rest says nothing of the way between them.
-fn silence_of_link(now: Time, shared: &Shared, ends: [NodeId; 2], silence: Duration) -> Duration {
-    let [source, reader] = ends.map(|peer| shared.detector.absence_after(now.saturating_sub(silence), peer));
-    // A shorter absence could bring no bridge by itself, and on uneven links each late answer would put a needed one off.
-    let absence = Some(source.max(reader)).filter(|&it| it >= BRIDGE_PATIENCE).unwrap_or_default();
-    // Only a reader that has heard its source reports no silence at all, and that ends a bridge.
-    silence.saturating_sub(absence).max(silence.min(Duration::from_millis(1)))
-}
-
-/// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
-fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Duration> {
-    let between_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
-    let is_full = shared.cost_model.load(&source.advert).is_uplink_full();
-    (!is_full).then(|| LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -457,7 +370,7 @@ mod tests {
             (1..=2).for_each(|name| rig.shared.on_answer(at(20_000), id(name), None));
             let status = Status { source_silent_ms: ms, ..rig.status(2, 1, 0, 0) };
             rig.tell(at(ms.into()), 2, status);
-            rig.replica(2).feeder.is_bridged()
+            rig.replica(2).bridge.is_some()
         });
         assert_eq!(is_bridged, [true, false, true]);
     }
@@ -478,7 +391,7 @@ mod tests {
             let serial = if is_current { latest.unwrap() } else { 1 };
             let status = Status { source_silent_ms: 20_000, ..rig.status(2, serial, 0, 0) };
             rig.tell(at(20), 2, status);
-            rig.replica(2).feeder.is_bridged()
+            rig.replica(2).bridge.is_some()
         });
         assert_eq!(is_bridged, [false, true]);
     }

@@ -12,7 +12,7 @@ use super::saved_inputs::{self, SavedInputs};
 use crate::activation_log::{ActivationLog, Rejected};
 use crate::client::progress::{Progress, WINDOW};
 use crate::client::provenance;
-use crate::client::replica::{Purpose, Replica};
+use crate::client::replica::{Bridge, Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::{Class, Footprint, Request, Rows, Time};
 
@@ -54,6 +54,11 @@ impl Flow {
     /// The end of the client's log of a boundary, if it has one.
     pub fn end(&self, boundary: u16) -> Option<u32> {
         if boundary == self.last_boundary { Some(self.outputs.end()) } else { self.saved.end(boundary) }
+    }
+
+    /// The first of a replica's outputs that the client lacks, if it takes them for a bridge or a log.
+    pub fn wanted_of(&self, replicas: &Replicas, replica: &Replica) -> Option<u32> {
+        replicas.bridge_from(replica.id.epoch).map(Bridge::end).or_else(|| self.end(replica.span.end))
     }
 
     pub fn may_hold_old_rows(&self) -> bool {
@@ -183,7 +188,7 @@ impl Flow {
             }
             let log = if start == 0 { Some(progress.tokens) } else { self.saved.get(start) };
             let is_eager = match replica.purpose {
-                Purpose::Route => is_eager || start > 0 || replica.feeder.is_bridged(),
+                Purpose::Route => is_eager || start > 0 || replica.bridge.is_some(),
                 Purpose::Target => target_class != Class::Background,
                 Purpose::Standby | Purpose::Idle => start > 0,
             };
@@ -191,7 +196,8 @@ impl Flow {
                 wake = wake.into_iter().chain(replica.feed(now, shared, log, end, is_eager)).min();
             }
         }
-        wake
+        let carried = replicas.iter_mut().filter_map(|it| it.feed_bridge(now, shared, progress.length()));
+        carried.chain(wake).min()
     }
 
     /// Gives up a boundary's saved inputs, for a later session.
@@ -278,14 +284,8 @@ fn allowed_end(progress: &Progress<'_>, replicas: &Replicas, replica: &Replica) 
     if replica.span.start == 0 {
         return u32::MAX;
     }
-    let bridged = match replica.purpose {
-        _ if !replica.feeder.is_bridged() => 0,
-        Purpose::Route => u32::MAX,
-        // A hop keeps its bridge for a while after it has left the route, since it may be back across the same cut.
-        _ => saved_end_behind(None, progress),
-    };
     let source = replica.last_source().map_or_else(|| replicas.source_of(replica), |it| replicas.get(it));
-    replica.feeder.until().max(bridged).min(saved_end_behind(source, progress))
+    replica.feeder.until().min(saved_end_behind(source, progress))
 }
 
 /// The position before which a reader of `source` may be sent saved rows. Those are the route's, and would pass for its source's. Behind
@@ -349,27 +349,10 @@ mod tests {
     }
 
     #[test]
-    fn outside_the_route_a_bridge_passes_on_no_row_of_an_undelivered_token() {
-        let ends = [Purpose::Standby, Purpose::Target, Purpose::Route].map(|purpose| {
-            let mut rig = replaying(0);
-            rig.replica(3).feeder.bridge();
-            rig.replica(3).purpose = purpose;
-            end_of_replay(rig, &progress())
-        });
-        assert_eq!(ends, [Some(LENGTH - 1), Some(LENGTH - 1), Some(LENGTH)]);
-    }
-
-    #[test]
     fn of_hidden_states_no_row_has_been_delivered_so_none_goes_to_the_reader_of_a_departed_hop() {
         let request = Request { tap: Some(ALL.end), ..progress().request.clone() };
         let progress = Progress { request: &request, ..progress() };
         assert_eq!(end_of_replay(replaying(LENGTH), &progress), Some(LENGTH));
-        for (until, is_bridged) in [(LENGTH, false), (0, true)] {
-            let mut rig = replace_its_source(replaying(until));
-            if is_bridged {
-                rig.replica(3).feeder.bridge();
-            }
-            assert_eq!(end_of_replay(rig, &progress), None);
-        }
+        assert_eq!(end_of_replay(replace_its_source(replaying(LENGTH)), &progress), None);
     }
 }

@@ -5,14 +5,13 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::choices::{Choices, Context};
-use super::cut_links::Link;
 use super::late_start::{self, HopTime};
 use super::poll::{self, Report};
 use super::replan::{Decision, Plan, Search, Situation, Stage};
 use super::replicas::Chosen;
 use super::tracer::Tracer;
 use super::wiring::{self, Instruction, Mode, Wirer};
-use super::{Hop, Pipeline, standbys};
+use super::{Pipeline, standbys};
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::{Phase, Purpose, Replica};
 use crate::client::shared::Shared;
@@ -74,7 +73,7 @@ impl Pipeline {
         if self.replicas.cut_back_orphans(now, shared) {
             self.replan_by(now + SOONEST_REPLAN);
         }
-        if self.is_target_ready(now, shared, progress.length())
+        if self.is_target_ready(shared, progress.length())
             && !self.turn_down_late_start(now, shared, progress)
         {
             self.switch(now, shared, progress);
@@ -146,12 +145,10 @@ impl Pipeline {
             earlier_input_ms: it.delays.earlier_input_ms(),
             queue_ms: it.delays.queue_ms(),
         };
-        let waits_in_vain = |it: &Replica| {
-            it.vouching.awaits_confirmation(length - 1)
-                && (it.feeder.is_bridged() || report(it).overruns_ms.1 > 0.0)
-        };
+        let waits_in_vain =
+            |it: &Replica| it.vouching.awaits_confirmation(length - 1) && report(it).overruns_ms.1 > 0.0;
         if self.flow.may_hold_old_rows() && self.replicas.hops().flatten().any(waits_in_vain) {
-            // The confirmation was lost, or cannot get through. Without the old rows none is needed.
+            // The confirmation was lost or is withheld. Without the old rows none is needed.
             return self.cut_back(now, shared, progress);
         }
         let blamed = poll::blame(active().map(report), self.replicas.longest_quote_ms());
@@ -284,14 +281,18 @@ impl Pipeline {
         Some(silent_since.min()? + MISSED_ANSWER_PATIENCE).filter(|&until| now < until)
     }
 
-    /// If a plan begins a long replay anew, because the peer of the one under way has just missed an answer: until when that peer is
-    /// waited for. Its answer is probably behind the rows of several replays, and a further one would only hold up another peer's.
+    /// If a plan leaves a hop that has just missed an answer, and that is dear: until when the hop is waited for. Across a cut each new
+    /// hop needs new bridges. In a long replay the answer is probably behind the rows of several, and a further one would only hold up
+    /// another peer's.
     fn replay_awaited_until(&self, now: Time, shared: &Shared, plan: &Plan) -> Option<Time> {
-        plan.change
-            .as_ref()
-            .filter(|it| self.state.is_recovering() && it.catch_up_ms > to_ms(RISKY_PAUSE))?;
+        let change = plan.change.as_ref()?;
+        let patience = match () {
+            () if self.is_across_a_cut(now) => MISSED_ANSWER_PATIENCE,
+            () if self.state.is_recovering() && change.catch_up_ms > to_ms(RISKY_PAUSE) => SETTLED_FAILURE,
+            () => return None,
+        };
         let suspicions = self.route().iter().filter_map(|hop| shared.detector.suspicion(hop.peer));
-        let until = suspicions.map(|it| if it.is_silent { it.since + SETTLED_FAILURE } else { now }).min()?;
+        let until = suspicions.map(|it| if it.is_silent { it.since + patience } else { now }).min()?;
         Some(until).filter(|&until| now < until)
     }
 
@@ -324,21 +325,9 @@ impl Pipeline {
 
     /// The target replaces a broken route as soon as it is granted, and any other once it has caught up, so that a migration or a
     /// hedge never costs a pause. Its last steps are taken as urgently as the route's.
-    fn is_target_ready(&mut self, now: Time, shared: &Shared, length: u32) -> bool {
+    fn is_target_ready(&mut self, shared: &Shared, length: u32) -> bool {
         let joining = || self.replicas.iter().filter(|replica| replica.purpose == Purpose::Target);
         if !self.replicas.is_sound(shared, &self.replicas.target) || !joining().all(Replica::is_granted) {
-            return false;
-        }
-        // Where two routes have lain across a cut the next may too, and its bridge would have to start again.
-        let is_carrying = self.replicas.hops().flatten().any(|it| it.feeder.is_carrying());
-        // That costs less than the rest of a replay, where the target needs none and is not known to lie across the cut.
-        let is_cut = |pair: &[Hop]| {
-            self.cut_links.is_likely_cut(now, Link { source: pair[0].peer, reader: pair[1].peer })
-        };
-        let saves_replay = !self.replicas.target.windows(2).any(is_cut)
-            && joining().all(|it| it.is_warm(length))
-            && self.replicas.hops().flatten().any(|it| 2 * it.progress(length).1 < length);
-        if is_carrying && self.hop_silence.has_recurred() && !self.state.is_broken() && !saves_replay {
             return false;
         }
         // A repair that has yet to yield a token is not worth keeping beside a chain that has little to catch up on.
@@ -398,7 +387,6 @@ impl Pipeline {
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();
-        self.hop_silence.on_switch();
         self.tracer = Tracer::new(length);
         self.choose_sampler(now, shared, progress);
         self.flow.on_rewired(progress);
@@ -595,7 +583,7 @@ mod tests {
             rig.pipeline.state.on_switch(Time::ZERO, is_recovering);
             rig.aim_at(&[2]);
             rig.replica(2).on_token(LENGTH);
-            rig.pipeline.is_target_ready(Time::ZERO, &rig.shared, LENGTH)
+            rig.pipeline.is_target_ready(&rig.shared, LENGTH)
         });
         assert_eq!(is_ready, [false, true]);
     }
@@ -612,7 +600,7 @@ mod tests {
             if serial > 1 {
                 rig.answer(2, serial - 1, LENGTH, 0);
             }
-            assert_eq!(rig.pipeline.is_target_ready(Time::ZERO, &rig.shared, LENGTH), serial == 3);
+            assert_eq!(rig.pipeline.is_target_ready(&rig.shared, LENGTH), serial == 3);
         }
     }
 

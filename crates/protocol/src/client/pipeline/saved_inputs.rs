@@ -64,7 +64,7 @@ impl SavedInputs {
         let log_bytes = u64::from(progress.planned_length()) * u64::from(config.position_bytes);
         let by_memory = (MOST_SAVED_BYTES / sessions as u64 / log_bytes.max(1)) as usize;
         let hops = replicas.route.iter().skip(1);
-        let is_bridged = |hop: &&Hop| replicas.get(hop.epoch).is_some_and(|it| it.feeder.is_bridged());
+        let is_bridged = |hop: &&Hop| replicas.get(hop.epoch).is_some_and(|it| it.bridge.is_some());
         let wanted = hops
             .clone()
             .filter(|hop| !is_bridged(hop) && self.is_worth_saving(shared, replicas, hop, length));

@@ -27,6 +27,8 @@ pub(in crate::client) struct Delays {
     input: Overrun,
     /// The part of that which is an earlier source's.
     earlier_input_ms: f32,
+    /// Whether the time without inputs has been put down to the link from its source.
+    was_bridged: bool,
     /// Since when its source has had bulk waiting for it, and how many rows it had then.
     inflow: Option<(Time, u32)>,
     /// Its own, in sending a tap's outputs to the client, and how many of those had come.
@@ -98,6 +100,13 @@ impl Delays {
         self.earlier_input_ms = self.input.ms;
     }
 
+    /// Its inputs will come by way of the client. Once in a wait, that clears it and its source of the time without them.
+    pub(super) fn on_bridged(&mut self) {
+        if !std::mem::replace(&mut self.was_bridged, true) {
+            (self.input, self.earlier_input_ms) = Default::default();
+        }
+    }
+
     pub fn earlier_input_ms(&self) -> f32 {
         self.earlier_input_ms
     }
@@ -108,12 +117,6 @@ impl Delays {
         self.earlier_input_ms = self.earlier_input_ms.min(self.input.ms);
         self.queue_ms = queue_ms;
         self.longest_queue_ms = self.longest_queue_ms.max(queue_ms).min(to_ms(LONGEST_QUEUE));
-    }
-
-    /// Rows that should take `expected_ms` have come part of the way to it, from its source to the client.
-    pub fn on_carried(&mut self, expected_ms: f32) {
-        self.input.ms = (self.input.ms - TOLERATED_SLOWNESS * expected_ms).max(0.0);
-        self.earlier_input_ms = self.earlier_input_ms.min(self.input.ms);
     }
 
     /// Takes how many rows it has `received`, if its source has more waiting and nobody quotes a queue. Once that has long been so,

@@ -1,5 +1,6 @@
 //! What a client knows of one of its replicas, and the specs and rows that it sends there.
 
+mod bridge;
 mod delay;
 mod exchange;
 mod feeder;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
 
+pub(super) use self::bridge::Bridge;
 pub(super) use self::delay::TOLERATED_SLOWNESS;
 use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
@@ -64,6 +66,10 @@ pub(super) struct Replica {
     last_source: Option<u32>,
     pub exchange: Exchange,
     pub feeder: Feeder,
+    /// Only between two neighbours in the route. A first hop's carries nothing, and has the client send each token at once.
+    pub bridge: Option<Bridge>,
+    /// The epoch of its source, if it last said that it awaits an answer from that.
+    pub silent_source: Option<u32>,
     pub readers: Readers,
     pub delays: Delays,
 }
@@ -154,6 +160,8 @@ impl Replica {
             last_source: None,
             exchange: Exchange::default(),
             feeder: Feeder::new(span.start == 0),
+            bridge: None,
+            silent_source: None,
             readers: Readers::default(),
             delays: Delays::default(),
         }
@@ -350,13 +358,15 @@ impl Replica {
                 self.vouching = Vouching::after(spec.serial);
             }
         }
+        self.bridge.take_if(|bridge| Some(bridge.source) != wiring.source);
+        self.silent_source.take_if(|source| Some(*source) != wiring.source);
         spec.open = spec.open.filter(|_| !self.is_granted()).map(|open| Open { parent: self.parent, ..open });
         let sent = Sent {
             wiring,
             serial: spec.serial,
             at: now,
             length: spec.demand.length,
-            fed: self.feeder.next(),
+            fed: self.feeder.next().max(self.bridge.as_ref().map_or(0, Bridge::passed)),
         };
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
@@ -457,8 +467,9 @@ impl Replica {
         if let Some(Awaited::Bulk { received }) = awaited {
             self.delays.on_outputs(now, received, done, shared.row_receive_ms(&self.advert, length));
         }
-        let (available, send_ms) =
-            upstream.filter(|_| status.received >= self.feeder.until()).unwrap_or_default();
+        let waits_for_client =
+            status.received < self.feeder.until() || self.bridge.as_ref().is_some_and(Bridge::has_backlog);
+        let (available, send_ms) = upstream.filter(|_| !waits_for_client).unwrap_or_default();
         // A row that only an earlier source stands for has yet to arrive.
         let is_unconfirmed = self.purpose == Purpose::Route && self.vouching.awaits_confirmation(length - 1);
         let done = if is_unconfirmed { status.received.min(length - 1) } else { status.received };
@@ -476,6 +487,47 @@ impl Replica {
             self.exchange.ask_again();
         }
         (self.received, self.computed, self.seen_length) = (status.received, status.computed, length);
+        if has_lost_rows {
+            let source = self.bridge.take().map(|bridge| bridge.source);
+            self.set_bridge(source);
+        }
+    }
+
+    /// Has the client pass on the rows of this `source` that it lacks, or those of none.
+    pub fn set_bridge(&mut self, source: Option<u32>) {
+        if source.is_some() && self.bridge.is_none() {
+            self.delays.on_bridged();
+        }
+        let unconfirmed = self.vouching.first_unconfirmed(self.seen_length.saturating_sub(1));
+        let new = |source| Bridge::new(source, unconfirmed.unwrap_or(self.received.max(self.feeder.until())));
+        self.bridge = source.map(|source| self.bridge.take().unwrap_or_else(|| new(source)));
+    }
+
+    /// Its bridge, if that carries the outputs of the replica `source`.
+    pub fn bridge_from(&self, source: u32) -> Option<&Bridge> {
+        self.bridge.as_ref().filter(|bridge| bridge.source == source && self.span.start > 0)
+    }
+
+    /// Sends it the rows that wait on its bridge, after those of the client's own replay. Says when there will be more.
+    pub fn feed_bridge(&mut self, now: Time, shared: &mut Shared, length: u32) -> Option<Time> {
+        let (peer, is_replayed) = (self.peer(), self.feeder.next().max(self.received) >= self.feeder.until());
+        let bridge = self.bridge.as_mut().filter(|_| is_replayed && !shared.detector.is_suspect(peer))?;
+        let (outbox, mut count) = (&mut shared.outbox, 0);
+        let is_open = !outbox.backpressured.contains(&peer);
+        while let Some(rows) =
+            bridge.take(length, is_open && outbox.room(now, Duration::MAX, outbox.position_bytes) > 0)
+        {
+            count += rows.count();
+            // With the serial of the latest spec, it is asked to confirm rows that it has already.
+            let serial =
+                if rows.start < self.vouching.own_from() { self.exchange.next_serial() - 1 } else { 0 };
+            let message = Message::Inputs { to: self.id, serial, rows, spent: Spent::default() };
+            outbox.send(now, &self.advert.contact, message);
+        }
+        if count > DECODE_ROWS {
+            shared.slow_start.expect_bulk(peer, now + BULK_MEMORY);
+        }
+        (is_open && bridge.has_backlog()).then(|| shared.outbox.next_chance(now, now))
     }
 
     /// Sends it what the client has in `log` before `until` and it lacks, and says when there will be more.

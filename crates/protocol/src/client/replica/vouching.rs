@@ -55,6 +55,12 @@ impl Vouching {
         matches!(self, Vouching::Inherited { end: Some(_), .. }) && !self.covers(position)
     }
 
+    /// The first row from `position` on that it is known to hold on an earlier source's word alone.
+    pub fn first_unconfirmed(self, position: u32) -> Option<u32> {
+        let Vouching::Inherited { end: Some(end), confirmed, .. } = self else { return None };
+        Some(position.max(confirmed)).filter(|&first| first < end)
+    }
+
     /// The position from which all its rows are known to come from the present source. Each such row confirms all before it.
     pub fn own_from(self) -> u32 {
         match self {

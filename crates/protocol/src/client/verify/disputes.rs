@@ -221,8 +221,10 @@ impl Verifier {
             shared.probe_silent_holders(now, self.lead().blocks());
             return self.pardon(now);
         };
-        // A third side is what settles a dispute, so it is not given up for one late answer.
-        if count < self.sides.len() && self.has_just_missed_a_peer(now, shared) {
+        // A third side is what settles a dispute, so it is not given up for one late answer. Nor are sides that took bridges to build.
+        let is_dear =
+            count < self.sides.len() || self.sides.iter().any(|it| it.pipeline.is_across_a_cut(now));
+        if is_dear && self.has_just_missed_a_peer(now, shared) {
             return;
         }
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));

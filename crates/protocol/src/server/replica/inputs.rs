@@ -86,6 +86,8 @@ impl Replica {
         let was_waiting = self.inputs.end() == self.begun;
         match self.inputs.accept(rows) {
             Ok(()) if is_from_source => self.confirm(now, out, serial, rows),
+            // A bridge passes on the source's rows, and the client asks whether they agree with those of an earlier source.
+            Ok(()) if serial > 0 => self.tell_client(now, out, serial, rows.end()),
             Ok(()) => self.acknowledged = self.acknowledged.max(rows.end()),
             // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
             Err(Rejected::Gap)
@@ -135,12 +137,12 @@ impl Replica {
     }
 
     fn tell_confirmed(&self, now: Time, out: &mut Out) {
-        let (rows, spent) = (Rows::marker(self.inlet.confirmed), Spent::default());
-        out.outbox.reply(
-            now,
-            self.client,
-            Message::Inputs { to: self.spec.id, serial: self.spec.serial, rows, spent },
-        );
+        self.tell_client(now, out, self.spec.serial, self.inlet.confirmed);
+    }
+
+    fn tell_client(&self, now: Time, out: &mut Out, serial: u32, confirmed: u32) {
+        let (rows, spent) = (Rows::marker(confirmed), Spent::default());
+        out.outbox.reply(now, self.client, Message::Inputs { to: self.spec.id, serial, rows, spent });
     }
 
     pub fn report_mismatch(&mut self) {
