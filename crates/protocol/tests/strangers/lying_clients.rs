@@ -130,6 +130,7 @@ impl LyingClient<'_> {
             pace_ms: *[0.0, 1.0, 333.0, 1e9].choose(rng).unwrap(),
             rank: *[0, rng.random(), u64::MAX].choose(rng).unwrap(),
             max_queue_ms: *[0.0, 1e9].choose(rng).unwrap(),
+            tokens_per_trip: 1.0,
             owed_rows: *[0, length].choose(rng).unwrap(),
         }
     }
@@ -216,7 +217,7 @@ impl LyingClient<'_> {
             if is_first { *hash } else { 0 }
         });
         let (prefixes, values) = (prefixes.collect(), row.repeat((*end - start) as usize).into());
-        let message = inputs(spec.id, Rows { start, prefixes, values, hash: *hash });
+        let message = inputs(spec.id, Rows { start, prefixes, values, hash: *hash, drafts: 0 });
         Some(Envelope { from: *client, to: *peer, message })
     }
 

@@ -86,6 +86,7 @@ impl Pipeline {
     ) -> bool {
         let is_current = self.replicas.get(source).is_some_and(|it| it.copy_serial == serial);
         let is_shaped = rows.count() > 0
+            && rows.drafts == 0
             && rows.start < progress.length() + progress.window
             && rows.end() <= self.outputs().limit()
             && rows.values.len() == rows.prefixes.len() * shared.config.model.width;

@@ -100,13 +100,13 @@ impl Pipeline {
     /// The session has delivered a token, and is now `progress.length()` long.
     pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let length = progress.length();
-        self.flow.on_token(length);
+        self.flow.on_token(progress);
         self.replicas.iter_mut().for_each(Replica::forgive);
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
-            let has_served = replica.provenance.has_served_before(length - 1);
+            let has_served = replica.provenance.has_served_before(progress.awaited());
             is_proven &= has_served;
             self.holdups.forgive(replica.peer());
             self.tries.forgive(replica.peer());

@@ -145,8 +145,9 @@ impl Pipeline {
             earlier_input_ms: it.delays.earlier_input_ms(),
             queue_ms: it.delays.queue_ms(),
         };
-        let waits_in_vain =
-            |it: &Replica| it.vouching.awaits_confirmation(length - 1) && report(it).overruns_ms.1 > 0.0;
+        let waits_in_vain = |it: &Replica| {
+            it.vouching.awaits_confirmation(progress.awaited()) && report(it).overruns_ms.1 > 0.0
+        };
         if self.flow.may_hold_old_rows() && self.replicas.hops().flatten().any(waits_in_vain) {
             // The confirmation was lost or is withheld. Without the old rows none is needed.
             return self.cut_back(now, shared, progress);
@@ -383,7 +384,7 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
         self.flow.drop_rows_of_leavers(progress, &self.replicas);
-        self.replicas.switch(length, self.outputs().end().max(length - 1), is_repair);
+        self.replicas.switch(length, self.outputs().end().max(progress.awaited()), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();
@@ -438,6 +439,7 @@ impl Pipeline {
             if let Some(instruction) =
                 wirer.instruction(now, shared, progress, self.replicas.get(epoch).expect("just seen"))
             {
+                self.replicas.get(epoch).expect("just seen").commit(now, shared, progress.tokens);
                 self.instruct(now, shared, epoch, instruction);
             }
             retry =

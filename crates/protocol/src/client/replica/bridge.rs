@@ -1,11 +1,11 @@
 //! The rows that the client passes on to a hop that cannot hear its source.
 //!
 //! They go on just as they came, from the first that the hop lacks, and the hop checks them by its running hash. So the client needs
-//! no earlier row, and a bridge costs the same in a session of any length.
+//! no earlier row, and a bridge costs the same in a session of any length. It carries no drafts.
 
 use std::collections::VecDeque;
 
-use crate::feed::DECODE_ROWS;
+use crate::step::Step;
 use crate::{Footprint, Rows};
 
 pub(in crate::client) struct Bridge {
@@ -56,7 +56,7 @@ impl Bridge {
 
     /// The next rows, if the uplink `has_room` or they are a decode step of a session that is `length` long.
     pub(super) fn take(&mut self, length: u32, has_room: bool) -> Option<Rows> {
-        let is_step = |rows: &Rows| rows.count() <= DECODE_ROWS && rows.end() >= length;
+        let is_step = |rows: &Rows| Step::Single.covers(rows.count()) && rows.end() >= length;
         let rows = self.waiting.pop_front_if(|rows| has_room || is_step(rows))?;
         self.passed = rows.end();
         Some(rows)

@@ -23,8 +23,9 @@ use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
-use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
+use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
     Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
@@ -227,7 +228,7 @@ impl Replica {
         self.exchange.obeyed().is_some_and(|sent| {
             sent.wiring.role == Role::Active
                 && sent.wiring.class != Class::Background
-                && self.computed + DECODE_ROWS >= sent.length
+                && Step::Single.covers(sent.length.saturating_sub(self.computed))
         })
     }
 
@@ -366,7 +367,11 @@ impl Replica {
             serial: spec.serial,
             at: now,
             length: spec.demand.length,
-            fed: self.feeder.next().max(self.bridge.as_ref().map_or(0, Bridge::passed)),
+            fed: if self.span.start == 0 {
+                self.feeder.next().min(spec.demand.length)
+            } else {
+                self.feeder.next().max(self.bridge.as_ref().map_or(0, Bridge::passed))
+            },
         };
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
@@ -379,6 +384,15 @@ impl Replica {
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
             shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+        }
+    }
+
+    /// Tells it which drafts are among the session's `tokens`, if it may hold any. Its next status then counts them.
+    pub fn commit(&self, now: Time, shared: &mut Shared, tokens: &ActivationLog) {
+        if tokens.step() == Step::Drafted && self.is_granted() && !self.was_standby() {
+            let length = tokens.end();
+            let prefixes = [length - 2, length - 1].map(|position| tokens.prefix_at(position));
+            shared.outbox.send(now, &self.advert.contact, Message::Commit { id: self.id, length, prefixes });
         }
     }
 
@@ -499,7 +513,9 @@ impl Replica {
             self.delays.on_bridged();
         }
         let unconfirmed = self.vouching.first_unconfirmed(self.seen_length.saturating_sub(1));
-        let new = |source| Bridge::new(source, unconfirmed.unwrap_or(self.received.max(self.feeder.until())));
+        let from =
+            unconfirmed.map_or(self.received.max(self.feeder.until()), |first| first.min(self.received));
+        let new = |source| Bridge::new(source, from);
         self.bridge = source.map(|source| self.bridge.take().unwrap_or_else(|| new(source)));
     }
 
@@ -524,7 +540,7 @@ impl Replica {
             let message = Message::Inputs { to: self.id, serial, rows, spent: Spent::default() };
             outbox.send(now, &self.advert.contact, message);
         }
-        if count > DECODE_ROWS {
+        if !Step::Single.covers(count) {
             shared.slow_start.expect_bulk(peer, now + BULK_MEMORY);
         }
         (is_open && bridge.has_backlog()).then(|| shared.outbox.next_chance(now, now))
@@ -541,7 +557,7 @@ impl Replica {
     ) -> Option<Time> {
         let feed = self.feeder.open(until)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
-        if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
+        if self.span.start > 0 && !log.step().covers(feed.backlog(log)) {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
