@@ -221,10 +221,7 @@ impl Verifier {
             shared.probe_silent_holders(now, self.lead().blocks());
             return self.pardon(now);
         };
-        // A third side is what settles a dispute, so it is not given up for one late answer. Nor are sides that took bridges to build.
-        let is_dear =
-            count < self.sides.len() || self.sides.iter().any(|it| it.pipeline.is_across_a_cut(now));
-        if is_dear && self.has_just_missed_a_peer(now, shared) {
+        if self.is_dear_to_start_anew(now, count) && self.has_just_missed_a_peer(now, shared) {
             return;
         }
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
@@ -261,6 +258,11 @@ impl Verifier {
         let is_switch =
             sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer)));
         (sets, is_switch)
+    }
+
+    /// Whether one late answer is too little reason for `count` new sides. A third side is what settles a dispute, and across a cut each takes bridges.
+    fn is_dear_to_start_anew(&self, now: Time, count: usize) -> bool {
+        count < self.sides.len() || self.sides.iter().any(|it| it.pipeline.is_across_a_cut(now))
     }
 
     fn has_just_missed_a_peer(&self, now: Time, shared: &Shared) -> bool {
