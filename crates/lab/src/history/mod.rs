@@ -77,6 +77,7 @@ impl History {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is documented at its type")]
+#[allow(clippy::large_enum_variant, reason = "a line is read or written, and not kept")]
 pub enum Line {
     Run(Run),
     Peer(PeerChange),

@@ -17,6 +17,7 @@ const RECORD: &str = "part.jsonl";
 /// One line.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "an entry is read or written, and not kept")]
 pub(crate) enum Entry {
     /// The lab has started on this host, perhaps not for the first time.
     Began(Part),

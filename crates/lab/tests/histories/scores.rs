@@ -118,7 +118,7 @@ fn sessions_that_lost_a_peer_and_peers_that_moved_are_counted() {
 
 #[test]
 fn distance_is_what_the_other_parts_leave_over() {
-    let spent = Spent { compute_ms: 100.0, queue_ms: 20.0, link_ms: 10.0, repair_ms: 70.0 };
+    let spent = Spent { compute_ms: 100.0, queue_ms: 20.0, link_ms: 10.0, repair_ms: 70.0, price_ms: 0.0 };
     let scores = Story::new().session(0, &[300, 500]).with(|session| session.spent = Some(spent)).scores();
     let parts = scores.slowest_token_ms.unwrap();
     assert_eq!([parts.compute, parts.distance], [50.0, 150.0].map(Figure));

@@ -68,9 +68,9 @@ fn a_status_counts_drafts_only_once_the_client_has_named_their_tokens() {
 #[test]
 fn a_client_whose_drafts_are_all_wrong_gets_few_of_them_computed() {
     let ((mut bench, spec), mut text, mut computed) = (read_in(Class::Repair), vec![1], 0);
-    for _ in 0..200 {
+    for token in 0..200 {
         let (length, guessed) = (text.len(), [&text[..], &[7; 15]].concat());
-        text.push(1);
+        text.push(token % 7);
         for rows in [rows(&guessed, length, 15), rows(&text, length, 0)] {
             let sent = [bench.say(CLIENT, inputs(spec.id, rows)), bench.wait(0.1)].concat();
             computed += rows_to(READER, &sent);
