@@ -22,7 +22,7 @@ pub(crate) use periods::Periods;
 pub use relay_protocol::Spent;
 pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Stray, Token};
 pub use shortage::Shortage;
-pub use stock::{Kept, Stock};
+pub use stock::{Copies, Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
 pub use upkeep::{Role, Upkeep};
 pub(crate) use wait::Wait;
@@ -77,6 +77,7 @@ impl History {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is documented at its type")]
+#[allow(clippy::large_enum_variant, reason = "a line is read or written, and not kept")]
 pub enum Line {
     Run(Run),
     Peer(PeerChange),
