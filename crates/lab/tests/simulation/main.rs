@@ -1,7 +1,9 @@
 //! The protocol in the simulator, and the simulator itself.
 
 mod admission;
+mod busy_machines;
 mod charges;
+mod copies;
 mod cuts;
 mod detours;
 mod drafts;

@@ -21,6 +21,7 @@ mod origin;
 mod outline;
 mod pre_tokenizers;
 mod quantisation;
+mod rate_limit;
 mod store;
 mod tiktoken;
 mod web;
