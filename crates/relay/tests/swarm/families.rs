@@ -43,7 +43,11 @@ fn without_end_token(folder: &Path) -> TempDir {
         let (name, mut bytes) = (entry.file_name(), fs::read(entry.path()).unwrap());
         if name.to_string_lossy().ends_with("config.json") {
             let mut json: Value = serde_json::from_slice(&bytes).unwrap();
-            json.as_object_mut().unwrap().retain(|key, _| !key.starts_with("eos_token"));
+            for pointer in ["", "/text_config"] {
+                if let Some(fields) = json.pointer_mut(pointer).and_then(Value::as_object_mut) {
+                    fields.retain(|key, _| !key.starts_with("eos_token"));
+                }
+            }
             bytes = json.to_string().into();
         }
         fs::write(copy.path().join(name), bytes).unwrap();
