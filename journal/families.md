@@ -90,6 +90,12 @@ Most models that people pooled machines for were refused. These were added, and 
 
 Wrong guess: that `save_pretrained` writes what the publisher did. It names Kimi's layers `blocks`, and does not transpose Qwen3-VL's experts. Both forms now load.
 
+The published `config.json` of Qwen3-Coder-480B, MiniMax-M2.5 and M2.7, Kimi K2.5, DeepSeek-V3.2, GLM-5 and 5.1, Qwen3.5-27B and 397B, and Qwen3-VL-8B and 235B each passed
+`relay plan` at full size, beside an empty safetensors file with transformers' tensors. With the templates in llama.cpp's tree for MiniMax-M2, three of Kimi K2, Qwen3-Coder, Qwen3.5,
+GLM-4.7 and DeepSeek-V3.2, a history with tools, thoughts, a call and its result gave the very prompt that Jinja gives. So did our own template for DeepSeek-V3.2, without the list of tools.
+
+Not to be had were the templates of Kimi K2.5 and GLM-5, and MiniMax's `tokenizer.json`. That a GGUF file of MiniMax needs NFC is from memory. A newer file says so itself.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

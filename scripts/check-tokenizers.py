@@ -30,6 +30,7 @@ import tiktoken
 import tokenizers
 from safetensors.torch import load_file, save_file
 from tiktoken_ext import openai_public
+from transformers import Qwen3_5Tokenizer
 from transformers.utils.chat_template_utils import render_jinja_template
 
 import checking
@@ -105,6 +106,15 @@ def mistral(data):
     ids = range(model.vocab_size())
     kinds = [2 if model.is_unknown(id) else 3 if model.is_control(id) else 6 if model.is_byte(id) else 1 for id in ids]
     return Vocabulary(None, [*map(model.id_to_piece, ids)], kinds, [], [*map(model.get_score, ids)], model.encode)
+
+
+def qwen35(args):
+    """Qwen2's vocabulary under Qwen3.5's rules. llama.cpp's known answers leave out the original's NFC, so transformers gives them."""
+    vocabulary = from_gguf(args.llama_cpp / "models/ggml-vocab-qwen35.gguf")
+    ids = {token: id for id, token in enumerate(vocabulary.tokens)}
+    original = Qwen3_5Tokenizer(vocab=ids, merges=[tuple(merge.split(" ")) for merge in vocabulary.merges])
+    original.add_tokens([token for token, kind in zip(vocabulary.tokens, vocabulary.kinds) if kind != 1])
+    return replace(vocabulary, encode=lambda text: original.encode(text, add_special_tokens=False))
 
 
 def glm(args, scratch):
@@ -193,8 +203,8 @@ def write_fixture(name, vocabulary, answers):
 
 
 def check_tokenizers(args, scratch):
-    for name, make in [("llama-bpe", None), ("llama-spm", None), ("qwen2", None), ("qwen35", None), ("gpt-2", None),
-                       ("tekken", tekken), ("gpt-4o", o200k), ("deepseek-v3", deepseek), ("mistral", mistral),
+    for name, make in [("llama-bpe", None), ("llama-spm", None), ("qwen2", None), ("gpt-2", None), ("tekken", tekken),
+                       ("qwen35", lambda _: qwen35(args)), ("gpt-4o", o200k), ("deepseek-v3", deepseek), ("mistral", mistral),
                        ("glm4", lambda _: glm(args, scratch)), ("kimi-k2", lambda _: kimi(args))]:
         if args.names and name not in args.names:
             continue

@@ -5,6 +5,7 @@
 //! Every [`FOLDED`] positions that sum is *folded*: the rows of `S` are logged, each under a unit key, and reads start there.
 //! [Why](../../../../journal/recurrent-state.md).
 
+use super::finite_or_nan;
 use crate::finite::are_within;
 use relay_kernels::{Kernels, KvCache, KvShape, LinearAttention, Precision};
 
@@ -70,7 +71,8 @@ impl DeltaLog {
     pub fn step(&mut self, kernels: Kernels, step: DeltaStep<'_>) -> Vec<f32> {
         let DeltaShape { key_width, value_width, .. } = self.shape;
         let overlap: f32 = step.query.iter().zip(step.key).map(|(query, key)| query * key).sum();
-        let log_decays = Vec::from_iter(step.log_decays.iter().map(|it| it.clamp(LEAST_LOG_DECAY, 0.0)));
+        let log_decays =
+            Vec::from_iter(step.log_decays.iter().map(|&it| finite_or_nan(it).clamp(LEAST_LOG_DECAY, 0.0)));
         let (mut entry, mut outputs) = (Vec::new(), Vec::new());
         for (head, values) in step.values.chunks_exact(value_width).enumerate() {
             let weights = self.weights(kernels, head, log_decays[head]);

@@ -3,7 +3,7 @@
 use super::affine::{Affine, Norm};
 use super::delta_log::{DeltaLog, DeltaShape, DeltaStep};
 use super::recurrent_config::inputs_shape;
-use super::{AttentionConfig, Config, RecurrentConfig, Source, first, sigmoid};
+use super::{AttentionConfig, Config, RecurrentConfig, Source, finite_or_nan, first, sigmoid};
 use crate::Lane;
 use crate::finite::are_within;
 use relay_kernels::{Kernels, KvCache, LARGE_TASK, Precision, share_out};
@@ -91,7 +91,9 @@ impl Recurrent {
             taps: (0..config.taps)
                 .map(|tap| taps[tap..].iter().step_by(config.taps).copied().collect())
                 .collect(),
-            rates: rates.map(|rate| if config.is_converted { rate } else { -libm::expf(rate) }).collect(),
+            rates: rates
+                .map(|rate| if config.is_converted { rate } else { -libm::expf(finite_or_nan(rate)) })
+                .collect(),
             step_biases: source.bias("ssm_dt"),
             unit_norms: [attention.scale, 1.0].map(unit_norm),
             output_norm: Norm::load(source, "ssm_norm", model.norm_epsilon),
@@ -262,5 +264,5 @@ fn swiglu(kernels: Kernels, pairs: &[f32]) -> Vec<f32> {
 fn softplus(x: f32) -> f32 {
     /// From here on it is `x` to the last bit, and its exponential would soon overflow.
     const LINEAR_FROM: f32 = 20.0;
-    if x > LINEAR_FROM { x } else { libm::log1pf(libm::expf(x)) }
+    if x > LINEAR_FROM { x } else { libm::log1pf(libm::expf(finite_or_nan(x))) }
 }

@@ -96,9 +96,16 @@ fn swallowing(dir: &Path, value: f32, is_tried: fn(&str) -> bool) -> Vec<String>
 
 #[test]
 fn no_tensor_of_any_family_swallows_a_nan_or_an_infinity() {
-    for family in ["gpt-oss", "deepseek-v3", "glm-4.5", "qwen3-moe", "mixtral", "gemma3", "qwen2"] {
+    let older = ["gpt-oss", "deepseek-v3", "glm-4.5", "qwen3-moe", "mixtral", "gemma3", "qwen2"];
+    let is_for_text =
+        |name: &str| !["visual.", "vision_tower.", "mm_projector."].iter().any(|it| name.contains(it));
+    for family in older.into_iter().chain(["minimax-m2", "kimi-k2.5-int4", "glm-5", "qwen3.5-moe"]) {
         for value in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
-            assert_eq!(swallowing(copy_of(family).path(), value, |_| true), [""; 0], "{value} in {family}");
+            assert_eq!(
+                swallowing(copy_of(family).path(), value, is_for_text),
+                [""; 0],
+                "{value} in {family}"
+            );
         }
     }
 }

@@ -203,7 +203,9 @@ fn a_folder_s_settings_may_ask_for_a_first_token() {
 /// `scripts/check-tokenizers.py` records the part of each real vocabulary that a text needs, and the original's ids.
 #[test]
 fn each_family_s_tokenizer_cuts_a_hard_text_as_the_original_does() {
-    for name in ["llama-bpe", "mistral", "tekken", "qwen2", "gpt-4o", "deepseek-v3", "glm4", "kimi-k2"] {
+    for name in
+        ["llama-bpe", "mistral", "tekken", "qwen2", "qwen35", "gpt-4o", "deepseek-v3", "glm4", "kimi-k2"]
+    {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/tokenizers").join(name);
         let model = open(&path.with_extension("gguf"));
         let answers: BTreeMap<String, Vec<u32>> =
