@@ -16,3 +16,4 @@ to each reason for waiting in turn, and left out holes.
 
 **Cost.** If the hole stays open, the session repeats `stalled` until its stall time-out. The fuzzer allows a first token no time for a hole, so it calls such a session late where it accepted
 the refusal: on 3 of its first 10,000 seeds (234, 3741 and 5545). A client cannot tell which of the two its user would prefer.
+`a_long_prefill_waits_through_a_hole_of_forty_seconds_and_breaks_no_promise_but_that_of_its_first_token` in `crates/lab/tests/simulation/prefill.rs` scripts that.

@@ -11,7 +11,8 @@ seconds. It takes one turn to poll, two more until a later poll has been answere
 stuck, and its two neighbours (`Pipeline::poll`). On 80 seeds that took the long waits from 12 to 2, the longest from 11.6 s to 10.3 s, and the mean of each seed's longest from 7.2 s to 6.3 s.
 
 **Test.** `a_client_that_is_short_of_cpu_replaces_a_dead_peer_in_time` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. It
-goes on to further seeds until one fails.
+goes on to further seeds until one fails. `a_client_that_gets_its_core_only_in_turns_replaces_a_dead_peer_in_time` in `crates/protocol/tests/strangers/short_of_cpu.rs` scripts turns of 1.7 s,
+and is expected to fail whatever is drawn. With turns of 0.5, 1 and 1.7 s its wait was 5.5, 13 and 24 s.
 
 **Cost.** An overloaded client finds a second dead hop of one chain only when the step has reached it.
 

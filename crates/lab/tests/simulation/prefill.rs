@@ -130,3 +130,14 @@ fn a_prefill_does_not_starve_behind_a_ring_that_lies_on_one_peer() {
     let second = &story.judge().0.sessions[1];
     assert!(second.tokens.first().is_some_and(|token| token.ms < 25_000), "{:?}", second.notices);
 }
+
+/// The fuzzer allows a first token no time for a hole, and so lists such sessions among its failures.
+#[test]
+fn a_long_prefill_waits_through_a_hole_of_forty_seconds_and_breaks_no_promise_but_that_of_its_first_token() {
+    let world = include_str!("worlds/hole-in-a-prefill.toml")
+        .replace("measure_s = 25", "measure_s = 90")
+        .replace("for_s = 100", "for_s = 40");
+    for run in crate::known_issues::runs_of_seeds(&world, 1..6) {
+        assert_eq!(run.breaches(), [relay_lab::check::Breach::LateAnswer]);
+    }
+}

@@ -76,6 +76,7 @@ impl Story {
         let options = Options {
             run: RunOptions { strategy, settle_s: None },
             trace: traced_nodes(),
+            redraw: crate::known_issues::redraw(),
             ..Options::default()
         };
         Story { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }

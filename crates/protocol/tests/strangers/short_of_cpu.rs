@@ -6,6 +6,7 @@ use relay_protocol::*;
 
 use crate::bench::*;
 use crate::swarm::*;
+use crate::watch::Watch;
 
 /// When a client that has a session under way opens a replica for another, or why it gives that up, if for `shortage` more
 /// it wakes 50 ms late.
@@ -308,4 +309,43 @@ fn a_late_peer_puts_off_its_standbys_and_takes_no_more_but_still_repairs() {
     assert!(bench.open(node(4), 1000, REPAIR, 0).is_some());
     bench.wait(10.0);
     assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
+}
+
+/// The wait for a token after a hop has vanished, where the client gets its core only once in each `turn`.
+fn repair_in_turns(turn: Duration) -> Duration {
+    let spans = [Span::new(0, 4), Span::new(4, 8)];
+    let mut watch = Watch::new((0..4).map(|nth| Bench::holding(node(10 + nth), spans[usize::from(nth % 2)])));
+    watch.introduce(&[node(11), node(12), node(13)]);
+    watch.ask(&Request { caller_chooses: true, ..request(8, 12) });
+    watch.run_until(|it| it.tokens == 2);
+    let (mut next_turn, mut unread) = (watch.swarm.now + turn, Vec::new());
+    while !watch.is_done() {
+        if watch.tokens == 6 && watch.away.is_empty() {
+            watch.away.push(watch.route[1]);
+        }
+        // It picks a token within its turn.
+        watch.swarm.background_sampling = Duration::ZERO;
+        watch.swarm.lag = next_turn - watch.swarm.client.poll_timeout().unwrap_or(next_turn);
+        watch.step(|it| {
+            if it.to == CLIENT {
+                unread.push(it);
+                None
+            } else {
+                Some(it)
+            }
+        });
+        if watch.swarm.now >= next_turn {
+            unread.drain(..).for_each(|it| watch.deliver(it));
+            next_turn = watch.swarm.now + turn;
+        }
+    }
+    watch.longest_wait
+}
+
+// Known issue: journal/bugs/k11-late-clients.md
+#[test]
+#[should_panic(expected = "a late client's session waited for")]
+fn a_client_that_gets_its_core_only_in_turns_replaces_a_dead_peer_in_time() {
+    let wait = repair_in_turns(Duration::from_millis(1700));
+    assert!(wait <= Duration::from_secs(10), "a late client's session waited for {wait:?}");
 }

@@ -32,8 +32,14 @@ pub fn runs(world: &str) -> impl Iterator<Item = Run> {
 pub fn runs_of_seeds(world: &str, seeds: Range<u64>) -> impl Iterator<Item = Run> {
     seeds.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
-        Run { simulation: Simulation::new(&scenario, &Options::default()).unwrap(), scenario }
+        let options = Options { redraw: redraw(), ..Options::default() };
+        Run { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
     })
+}
+
+/// With `REDRAW=N` in its environment, a test runs its worlds with other draws by the nodes. Its verdict should not depend on that.
+pub fn redraw() -> u64 {
+    std::env::var("REDRAW").map_or(0, |it| it.parse().expect("REDRAW is a number"))
 }
 
 impl Run {
@@ -56,10 +62,15 @@ impl Run {
         self.simulation.finish()
     }
 
-    /// Runs to the end, and says how often the checker finds that `breach`.
-    pub fn count(self, breach: Breach) -> usize {
+    /// Runs to the end, and says what the checker finds.
+    pub fn breaches(self) -> Vec<Breach> {
         let violations = check(&self.scenario, &self.simulation.finish()).unwrap();
-        violations.iter().filter(|violation| violation.kind == breach).count()
+        violations.iter().map(|violation| violation.kind).collect()
+    }
+
+    /// How often that is this `breach`.
+    pub fn count(self, breach: Breach) -> usize {
+        self.breaches().into_iter().filter(|&it| it == breach).count()
     }
 
     /// Runs to the end, and fails with these words if the checker finds that `breach`.
