@@ -13,6 +13,7 @@ use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
 use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER};
+use crate::random::Mechanism;
 use crate::time::to_ms;
 use crate::{Class, Coordinates, Message, NodeId, Refusal, Status, Time};
 
@@ -301,7 +302,7 @@ impl Pipeline {
         let is_awaited = replica.is_active() && (self.state.is_broken() || replica.purpose == Purpose::Route);
         // A plan may want the peer at any moment of a repair, whatever the replica was for.
         let rest = if is_awaited || self.state.is_broken() {
-            RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0))
+            RETRY_AFTER.mul_f32(shared.random.of(Mechanism::Retries).random_range(1.0..2.0))
         } else {
             BACKGROUND_RETRY
         };

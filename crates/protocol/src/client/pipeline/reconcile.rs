@@ -20,6 +20,7 @@ use crate::limits::{
     PROBE_PERIOD, RENEWAL_PERIOD, REPAIR_QUEUE, RISKY_PAUSE, SEARCH_PERIOD, SETTLED_FAILURE,
     SLOWEST_BELIEVED_PACE,
 };
+use crate::random::Mechanism;
 use crate::time::{from_ms, to_ms};
 use crate::{Class, Refusal, Span, Time};
 
@@ -36,7 +37,8 @@ impl Pipeline {
         let overdue_at = progress.overdue_at.filter(|_| is_waiting);
         let mut is_polling = overdue_at.is_some_and(|at| self.poller.due(at) <= now);
         if let Some(turn) = shared.budget.next_poll(now).filter(|_| is_polling) {
-            self.poller.put_off(turn + POLL_PERIOD.end().mul_f32(shared.rng.random()));
+            self.poller
+                .put_off(turn + POLL_PERIOD.end().mul_f32(shared.random.of(Mechanism::Polls).random()));
             is_polling = false;
         }
         if is_polling || now >= self.reconcile_at {
@@ -215,7 +217,8 @@ impl Pipeline {
         let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
         shared.plans_made += 1;
         if occasion.is_review {
-            self.replanner.review_at(now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3)));
+            self.replanner
+                .review_at(now + REVIEW.mul_f32(shared.random.of(Mechanism::Reviews).random_range(0.7..1.3)));
             if progress.delivered > 0 && !shared.lag.is_busy() {
                 shared.discovery.refresh(now);
             }
@@ -394,7 +397,8 @@ impl Pipeline {
         self.standbys.plan_now(now);
         let due_ms = self.forecast.token_ms + if is_first { self.forecast.catch_up_ms } else { 0.0 };
         self.poller.rest(now, from_ms(due_ms));
-        self.replanner.review_at(now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0)));
+        self.replanner
+            .review_at(now + REVIEW.mul_f32(shared.random.of(Mechanism::Reviews).random_range(0.3..1.0)));
         let choices = Choices::new(now, shared, progress, self.context());
         if let Some(route) = choices.path_of(&self.replicas.route) {
             let (token_ms, idle_ms) =

@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
+use crate::random::Mechanism;
 use crate::{Advert, Span};
 
 /// A span needs no tap if this share of the holders of its middle block hold all of it.
@@ -35,7 +36,7 @@ pub(super) fn choose(shared: &mut Shared, own: &[Replica], advert: &Advert, span
     let most_kept = taps.iter().map(|it| kept(it.0)).max()?;
     taps.retain(|it| kept(it.0) == most_kept);
     // Sessions that all had the best tap would all turn to the same holders.
-    taps.choose_weighted(&mut shared.rng, |it| it.1.powi(3)).ok().map(|it| it.0)
+    taps.choose_weighted(shared.random.of(Mechanism::Taps), |it| it.1.powi(3)).ok().map(|it| it.0)
 }
 
 #[cfg(test)]
@@ -43,7 +44,8 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::client::testing::*;
+    use crate::Time;
+    use crate::client::pipeline::testing::*;
 
     /// Those that many sessions choose on a holder of all blocks, beside holders of some `spans`.
     fn taps(spans: &[Span]) -> Vec<Option<u16>> {
@@ -55,6 +57,21 @@ mod tests {
     #[test]
     fn taps_spread_over_the_boundaries_that_have_a_holder_on_either_side() {
         assert_eq!(taps(&[Span::new(0, 5), Span::new(3, 8)]), [3, 4, 5].map(Some));
+    }
+
+    #[test]
+    fn switching_taps_off_changes_no_draw_of_another_mechanism() {
+        let [with, without] = [true, false].map(|has_taps| {
+            let mut rig =
+                Rig::new([holder(1, ALL), holder(2, Span::new(0, 5)), holder(3, Span::new(3, 8))], &[]);
+            rig.shared.config.strategy.taps = has_taps;
+            rig.move_to(&[1], false);
+            assert_eq!(rig.replica(1).tap.is_some(), has_taps);
+            rig.advance(Time::ZERO);
+            let next = rig.pipeline.restarted(Time::ZERO, &mut rig.shared, &progress());
+            (rig.pipeline.replanner.times(false).last(), next.salt)
+        });
+        assert_eq!(with, without);
     }
 
     #[test]

@@ -28,6 +28,7 @@ use super::replica::Purpose;
 use super::shared::Shared;
 use super::verify::Verifier;
 use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE};
+use crate::random::Mechanism;
 use crate::time::to_ms;
 use crate::{
     Draft, Floats, Footprint, GenerateError, Message, NodeId, Output, Request, SessionEvent, SessionId,
@@ -68,7 +69,13 @@ impl Session {
         verifier.adopt(shared, id, prefix);
         Session {
             drafting: Drafting::new(now, &request),
-            stream: Stream::new(now, &shared.config, id, request, shared.rng.random()),
+            stream: Stream::new(
+                now,
+                &shared.config,
+                id,
+                request,
+                shared.random.of(Mechanism::Sessions).random(),
+            ),
             verifier,
             notices: Notices::new(now),
             standstill: Standstill::new(now),

@@ -7,8 +7,6 @@ mod starvation;
 
 use std::time::Duration;
 
-use rand::SeedableRng;
-
 use self::downlink_turns::DownlinkTurns;
 use self::starvation::Starvation;
 use super::brake::Brake;
@@ -21,10 +19,10 @@ use crate::health::{CostModel, EventLoopLag, FailureDetector, SlowStart, herd_si
 use crate::limits::{ORIENTATION, PROBE_PERIOD, REPLY_SLACK, UNKNOWN_ROUND_TRIP};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
+use crate::random::Streams;
 use crate::time::from_ms;
 use crate::{
-    Advert, Coordinates, Message, NodeConfig, NodeId, ReplicaId, Rng, Secret, SessionEvent, SessionId, Span,
-    Time,
+    Advert, Coordinates, Message, NodeConfig, NodeId, ReplicaId, Secret, SessionEvent, SessionId, Span, Time,
 };
 
 /// The share of a busy downlink's time that does not count against peers. If all of it did, a flood would keep anybody from being suspected.
@@ -49,7 +47,7 @@ pub(super) struct Shared {
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
-    pub rng: Rng,
+    pub random: Streams,
     pub secret: Secret,
     /// How many sessions share its link.
     pub sessions: usize,
@@ -86,7 +84,7 @@ impl Shared {
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::new(config.position_bytes),
             outbox: Outbox::new(&config),
-            rng: Rng::seed_from_u64(config.seed),
+            random: Streams::new(config.seed),
             secret: Secret::of_node(&*config.keys, config.seed),
             sessions: 0,
             far_round_trip: UNKNOWN_ROUND_TRIP,

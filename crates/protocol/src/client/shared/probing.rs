@@ -5,6 +5,7 @@ use rand::seq::SliceRandom;
 use super::Shared;
 use crate::client::coverage::{Query, View, probe_turn};
 use crate::limits::LINE_SURVEY_PERIOD;
+use crate::random::Mechanism;
 use crate::{Advert, Demand, Message, Span, Time};
 
 /// How many silent holders a session that lacks some blocks probes at a time.
@@ -122,7 +123,7 @@ impl Shared {
         };
         let holders = self.discovery.membership().holders(blocks);
         let mut holders: Vec<_> = holders.filter(|it| is_worth_asking(it)).cloned().collect();
-        holders.shuffle(&mut self.rng);
+        holders.shuffle(self.random.of(Mechanism::Probes));
         holders.sort_by_key(|it| self.cost_model.load(it).compute_queue_ms as u32);
         for advert in holders.into_iter().take(LOAD_QUESTIONS) {
             if self.detector.is_connected(now, advert.contact.id)

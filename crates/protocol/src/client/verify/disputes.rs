@@ -15,6 +15,7 @@ use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::limits::{LONGEST_STUCK_HOP, MISSED_ANSWER_PATIENCE, PARTITION_PERIOD};
+use crate::random::Mechanism;
 use crate::routing::holes;
 use crate::time::to_ms;
 use crate::{Advert, GenerateError, NodeId, PeerState, SessionEvent, Span, Time};
@@ -201,14 +202,14 @@ impl Verifier {
         shared.discovery.refresh(now);
         let mut holders = Vec::from_iter(holders(shared, progress.expected_length()));
         holders.retain(|(peer, _)| !self.liars.contains_key(peer));
-        holders.shuffle(&mut shared.rng);
+        holders.shuffle(shared.random.of(Mechanism::Partitions));
         let (blocks, shared_blocks) = (self.lead().blocks().end, self.shared_blocks());
         let suffice = |holders: &[_], count| {
             partition(holders.to_vec(), &FxHashMap::default(), blocks, &shared_blocks, count).is_some()
         };
         if !is_starved {
             // A hop and its source are blamed together, and the swarm may be able to spare only one.
-            stuck.shuffle(&mut shared.rng);
+            stuck.shuffle(shared.random.of(Mechanism::Partitions));
             stuck.retain(|&peer| leave_out(&mut holders, peer, |others| suffice(others, self.quorum)));
             if stuck.is_empty() && !is_left {
                 return self.pardon(now);

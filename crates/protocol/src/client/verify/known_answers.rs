@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
+use crate::random::Mechanism;
 use crate::{Advert, Message, NodeId, Span, Time};
 
 /// Beyond this many peers, all are forgotten and the session's peers are asked anew.
@@ -124,7 +125,7 @@ impl KnownAnswers {
                 {
                     let holders = shared.discovery.membership().holders(Span::new(block, block + 1));
                     let unasked = holders.filter(|advert| !self.takers.contains_key(&advert.contact.id));
-                    if let Some(advert) = unasked.choose(&mut shared.rng).cloned() {
+                    if let Some(advert) = unasked.choose(shared.random.of(Mechanism::Exams)).cloned() {
                         self.hand_out(now, shared, &advert);
                     }
                 }

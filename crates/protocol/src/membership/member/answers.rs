@@ -6,6 +6,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::local::Local;
 use crate::membership::shard_contacts::CONTACTS_PER_SHARD;
 use crate::membership::table::Entry;
+use crate::random::Mechanism;
 use crate::{AdvertFilter, Message, NodeId, Scope, Span, Time};
 
 /// A redirect names the peer to ask, and one to spare.
@@ -23,7 +24,7 @@ pub(super) fn answer_sync(now: Time, local: &mut Local, from: NodeId, scope: Sco
     if is_outsider && scope == Scope::Home && redirect(now, local, from) {
         return;
     }
-    let Local { own, table, rng, .. } = local;
+    let (own, table, rng) = (&local.own, &local.table, local.random.of(Mechanism::SyncAnswers));
     let is_in_scope = |entry: &&Entry| scope.blocks().is_none_or(|span| span.overlaps(entry.advert.span));
     let mut chosen: Vec<&Entry> = table.entries().filter(is_in_scope).collect();
     let mut entries = Vec::new();
@@ -59,10 +60,11 @@ pub(super) fn answer_sync(now: Time, local: &mut Local, from: NodeId, scope: Sco
 /// Sends a node on towards its own shard. False if this peer knows no way there.
 fn redirect(now: Time, local: &mut Local, from: NodeId) -> bool {
     let depth = local.table.shard().depth();
-    let mut entries = local.table.shard_contacts.towards(now, from, local.id, depth, &mut local.rng);
+    let mut entries =
+        local.table.shard_contacts.towards(now, from, local.id, depth, local.random.of(Mechanism::Shards));
     entries.truncate(REDIRECT_CONTACTS);
     let Some(first) = entries.first() else { return false };
-    if local.rng.random_ratio(1, REDIRECTS_PER_VISIT) {
+    if local.random.of(Mechanism::Shards).random_ratio(1, REDIRECTS_PER_VISIT) {
         local.sync(now, &first.advert.contact, Scope::Blocks(Span::EMPTY));
     }
     local.actions.reply(from, Message::Redirect { depth, entries });

@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use super::crowd_check::{ENOUGH_ANSWERS, SAMPLED, ping_all};
 use super::local::Local;
 use crate::limits::{CROWD_CHECK_REST, RECENT_RUMOUR};
+use crate::random::Mechanism;
 use crate::{NodeId, SourceIp, Time};
 
 /// Probes soon find fewer than this one by one.
@@ -61,7 +62,7 @@ impl Callers {
         });
         for (source, crowd) in by_source.into_iter().filter(|(_, crowd)| crowd.len() >= CROWD) {
             self.checks.entry(source).or_insert_with(|| {
-                let sample = crowd.into_iter().sample(&mut local.rng, SAMPLED);
+                let sample = crowd.into_iter().sample(local.random.of(Mechanism::Crowds), SAMPLED);
                 Check { due: ping_all(now, &sample, local), sample, pinged: now }
             });
         }

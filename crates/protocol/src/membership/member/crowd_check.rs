@@ -7,6 +7,7 @@ use rand::seq::IteratorRandom;
 
 use super::local::Local;
 use crate::limits::{ANSWER_SLACK, CROWD_CHECK_REST, GOSSIP_PERIOD};
+use crate::random::Mechanism;
 use crate::{NodeId, Time};
 
 pub(super) const SAMPLED: usize = 6;
@@ -40,7 +41,7 @@ impl CrowdCheck {
             self.due = now + GOSSIP_PERIOD;
             return;
         }
-        let sample = crowd.into_iter().sample(&mut local.rng, SAMPLED);
+        let sample = crowd.into_iter().sample(local.random.of(Mechanism::Crowds), SAMPLED);
         self.due = self.due.max(ping_all(now, &sample, local));
         self.sample = Some((sample, now));
     }

@@ -10,6 +10,7 @@ use super::local::Local;
 use crate::limits::GOSSIP_TIMEOUT;
 use crate::membership::actions::Action;
 use crate::membership::lookups::{Lookups, read_period};
+use crate::random::Mechanism;
 use crate::{Advert, DhtKey, Time};
 
 /// A peer writes its advert to the DHT at least this often, so that two writes in a row may fail.
@@ -36,7 +37,9 @@ impl Dht {
         Dht {
             next_announcement: now,
             next_expiry: now,
-            next_cross_check: now + GOSSIP_TIMEOUT + DHT_CROSS_CHECK_PERIOD.mul_f32(local.rng.random()),
+            next_cross_check: now
+                + GOSSIP_TIMEOUT
+                + DHT_CROSS_CHECK_PERIOD.mul_f32(local.random.of(Mechanism::Dht).random()),
             next_read: now,
             lookups: Lookups::default(),
             knows_depth: local.bootstrap.is_empty(),
@@ -77,7 +80,8 @@ impl Dht {
 
     /// Writes the published advert under the key of its first block. A peer with no blocks and no intent writes nothing.
     pub fn announce(&mut self, now: Time, local: &mut Local) {
-        self.next_announcement = now + DHT_ANNOUNCE_PERIOD.mul_f32(local.rng.random_range(0.7..1.0));
+        self.next_announcement =
+            now + DHT_ANNOUNCE_PERIOD.mul_f32(local.random.of(Mechanism::Dht).random_range(0.7..1.0));
         let advert = local.own.published().clone();
         if let Some(span) = Some(advert.span).filter(|span| !span.is_empty()).or(advert.next) {
             let dht_key = DhtKey::of(local.table.shard(), span.start, local.blocks);
@@ -101,10 +105,15 @@ impl Dht {
         if is_gossiping {
             if now >= self.next_cross_check {
                 self.next_cross_check = now + DHT_CROSS_CHECK_PERIOD;
-                self.lookups.start(now, keys.choose(&mut local.rng).into_iter(), &mut local.actions);
+                self.lookups.start(
+                    now,
+                    keys.choose(local.random.of(Mechanism::Dht)).into_iter(),
+                    &mut local.actions,
+                );
             }
         } else if now >= self.next_read && !self.lookups.is_busy() {
-            self.next_read = now + read_period(&local.table).mul_f32(local.rng.random_range(0.75..1.25));
+            self.next_read = now
+                + read_period(&local.table).mul_f32(local.random.of(Mechanism::Dht).random_range(0.75..1.25));
             if self.knows_depth || self.has_read || local.table.adverts_kept() > 0 {
                 self.lookups.start(now, keys, &mut local.actions);
             } else {

@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::local::Local;
 use crate::limits::{GOSSIP_PERIOD, GOSSIP_ROTATION_PERIOD, GOSSIP_SPREAD_TIME, GOSSIP_TIMEOUT};
+use crate::random::Mechanism;
 use crate::{Contact, GossipEntry, Message, NodeId, Scope, Time};
 
 const PARTNERS: usize = 3;
@@ -48,7 +49,7 @@ impl Gossip {
             started: now,
             last_reply: None,
             next_sync: now + GOSSIP_PERIOD,
-            next_rotation: now + GOSSIP_ROTATION_PERIOD.mul_f32(local.rng.random()),
+            next_rotation: now + GOSSIP_ROTATION_PERIOD.mul_f32(local.random.of(Mechanism::Gossip).random()),
         };
         local.bootstrap.clone().into_iter().for_each(|node| gossip.add_partner(now, local, node));
         gossip
@@ -148,7 +149,11 @@ impl Gossip {
         for nth in 0..PARTNERS.saturating_sub(kept) {
             let choices = if nth < silent { REPLACEMENT_CHOICES } else { 1 };
             let is_new = |contact: &Contact| !self.is_partner(contact.id);
-            let member = local.table.near_member(choices, |advert| is_new(&advert.contact), &mut local.rng);
+            let member = local.table.near_member(
+                choices,
+                |advert| is_new(&advert.contact),
+                local.random.of(Mechanism::Gossip),
+            );
             let bootstrap = || local.bootstrap.iter().find(|node| is_new(node));
             let Some(contact) = member.map(|advert| &advert.contact).or_else(bootstrap).cloned() else {
                 break;

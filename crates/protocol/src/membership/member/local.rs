@@ -3,7 +3,8 @@
 use super::own_advert::OwnAdvert;
 use crate::membership::actions::Actions;
 use crate::membership::table::Membership;
-use crate::{Contact, Message, NodeId, Rng, Scope, Time};
+use crate::random::{Mechanism, Streams};
+use crate::{Contact, Message, NodeId, Scope, Time};
 
 pub(in crate::membership) struct Local {
     pub(super) id: NodeId,
@@ -12,7 +13,7 @@ pub(in crate::membership) struct Local {
     pub(super) own: OwnAdvert,
     pub table: Membership,
     pub(super) actions: Actions,
-    pub(super) rng: Rng,
+    pub(super) random: Streams,
 }
 
 impl Local {
@@ -23,7 +24,12 @@ impl Local {
     }
 
     pub(super) fn sync(&mut self, now: Time, to: &Contact, scope: Scope) {
-        let known = self.table.filter(now, scope.blocks(), Some(self.own.published()), &mut self.rng);
+        let known = self.table.filter(
+            now,
+            scope.blocks(),
+            Some(self.own.published()),
+            self.random.of(Mechanism::SyncFilters),
+        );
         self.actions.send(to, Message::Sync { scope, known });
     }
 }

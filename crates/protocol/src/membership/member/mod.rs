@@ -30,7 +30,6 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 
 use self::callers::Callers;
@@ -47,9 +46,10 @@ use super::actions::{Action, Actions};
 use super::advert::Origin;
 use super::table::{Membership, Update};
 use crate::limits::PEER_TICK;
+use crate::random::{Mechanism, Streams};
 use crate::{
-    Address, Advert, Circuit, Contact, DhtKey, GossipEntry, Message, NodeId, PeerConfig, PeerState, Rng,
-    Shard, SourceIp, Time,
+    Address, Advert, Circuit, Contact, DhtKey, GossipEntry, Message, NodeId, PeerConfig, PeerState, Shard,
+    SourceIp, Time,
 };
 
 /// How many holders on each side of its span a peer tells in person that it has new blocks.
@@ -87,7 +87,7 @@ impl Member {
             own: OwnAdvert::new(now, config),
             table: Membership::new(node, false),
             actions: Actions::default(),
-            rng: Rng::seed_from_u64(!node.seed),
+            random: Streams::new(!node.seed),
         };
         if node.bootstrap.is_empty() {
             local.table.on_synced();
@@ -385,7 +385,7 @@ impl Member {
         let rumours = self.merge_all(now, from, entries, has_joined);
         if is_complete && self.is_partner(from) {
             self.local.table.on_synced();
-            for contact in rumours.iter().sample(&mut self.local.rng, RUMOURS_CHECKED) {
+            for contact in rumours.iter().sample(self.local.random.of(Mechanism::Crowds), RUMOURS_CHECKED) {
                 self.local.introduce(now, contact);
             }
         }
@@ -482,7 +482,11 @@ impl Member {
         let mut told = Vec::new();
         for block in [span.start.wrapping_sub(1), span.end] {
             let holders = local.table.live().filter(|advert| advert.span.contains(block));
-            told.extend(holders.map(|advert| advert.contact.clone()).sample(&mut local.rng, NEIGHBOURS_TOLD));
+            told.extend(
+                holders
+                    .map(|advert| advert.contact.clone())
+                    .sample(local.random.of(Mechanism::Neighbours), NEIGHBOURS_TOLD),
+            );
         }
         if told.is_empty() || self.gossip.is_none() {
             told.extend(local.bootstrap.iter().cloned());

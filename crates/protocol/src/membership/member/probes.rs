@@ -14,6 +14,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::local::Local;
 use crate::limits::{ANSWER_SLACK, SUCCESSOR_PROBE_PERIOD};
+use crate::random::Mechanism;
 use crate::{Contact, GossipEntry, Message, NodeId, PeerState, Time};
 
 /// How many live successors a peer watches.
@@ -37,7 +38,8 @@ pub(super) struct Probes {
 
 impl Probes {
     pub fn new(now: Time, local: &mut Local) -> Probes {
-        let next_round = now + SUCCESSOR_PROBE_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
+        let next_round =
+            now + SUCCESSOR_PROBE_PERIOD.mul_f32(local.random.of(Mechanism::Probes).random_range(1.0..2.0));
         Probes {
             pending: Vec::new(),
             reported: Vec::new(),
@@ -98,7 +100,8 @@ impl Probes {
                 self.probe_if_up(now, local, subject.id);
                 local.actions.send(&subject, Message::Gossip(vec![report]));
             }
-            let retried = lost_bootstrap_node(local).or_else(|| lost.choose(&mut local.rng).cloned());
+            let retried = lost_bootstrap_node(local)
+                .or_else(|| lost.choose(local.random.of(Mechanism::Probes)).cloned());
             self.retried = retried.as_ref().map(|contact| contact.id);
             retried.iter().for_each(|contact| local.introduce(now, contact));
         }
@@ -141,9 +144,13 @@ fn successors(local: &Local) -> Vec<Contact> {
 fn lost_bootstrap_node(local: &mut Local) -> Option<Contact> {
     let swarm_size = (local.table.adverts_kept() as u32).saturating_mul(1 << local.table.shard().depth());
     // At most every other round, which leaves turns for the other lost peers.
-    if !local.rng.random_ratio(BOOTSTRAP_CALLERS, swarm_size.max(2 * BOOTSTRAP_CALLERS)) {
+    if !local
+        .random
+        .of(Mechanism::Probes)
+        .random_ratio(BOOTSTRAP_CALLERS, swarm_size.max(2 * BOOTSTRAP_CALLERS))
+    {
         return None;
     }
     let is_lost = |node: &&Contact| local.table.get(node.id).is_none_or(|entry| entry.is_down());
-    local.bootstrap.iter().filter(is_lost).choose(&mut local.rng).cloned()
+    local.bootstrap.iter().filter(is_lost).choose(local.random.of(Mechanism::Probes)).cloned()
 }

@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use super::local::Local;
 use crate::limits::{DHT_LIFETIME, GOSSIP_PERIOD, GOSSIP_SPREAD_TIME, GOSSIP_TIMEOUT};
 use crate::membership::table::Membership;
+use crate::random::Mechanism;
 use crate::{Contact, NodeId, Scope, Shard, Span, Time};
 
 /// A shard with less than this share of the largest size merges with its sibling, and is then far from splitting again.
@@ -121,7 +122,7 @@ impl Resharding {
 /// Asks a peer of another shard for contacts and for holders of `thin` blocks. Returns that peer.
 fn visit_other_shard(now: Time, local: &mut Local, thin: &[Span]) -> Option<NodeId> {
     // One run of blocks at a time, or the answer would be full of holders of the blocks between two runs.
-    let blocks = thin.choose(&mut local.rng).copied().unwrap_or(Span::EMPTY);
+    let blocks = thin.choose(local.random.of(Mechanism::Shards)).copied().unwrap_or(Span::EMPTY);
     let contact = ping_other_shard(now, local)?;
     local.sync(now, &contact, Scope::Blocks(blocks));
     Some(contact.id)
@@ -129,13 +130,17 @@ fn visit_other_shard(now: Time, local: &mut Local, thin: &[Span]) -> Option<Node
 
 /// Introduces this peer to a peer of another shard, which might otherwise never learn of this one. Returns that peer.
 pub(super) fn ping_other_shard(now: Time, local: &mut Local) -> Option<Contact> {
-    let (contacts, near) = (local.table.contact_per_shard(&mut local.rng), local.table.near_round_trip());
+    let (contacts, near) =
+        (local.table.contact_per_shard(local.random.of(Mechanism::Shards)), local.table.near_round_trip());
     // Mostly a shard with no near contact yet, and else the one whose contact will expire first.
     let far = contacts.iter().find(|contact| contact.round_trip.is_none_or(|it| it > near));
-    let chosen =
-        far.filter(|_| local.rng.random_ratio(2, 3)).or(contacts.iter().min_by_key(|contact| contact.issued));
-    let contact =
-        chosen.map(|it| &it.advert.contact).or_else(|| local.bootstrap.choose(&mut local.rng))?.clone();
+    let chosen = far
+        .filter(|_| local.random.of(Mechanism::Shards).random_ratio(2, 3))
+        .or(contacts.iter().min_by_key(|contact| contact.issued));
+    let contact = chosen
+        .map(|it| &it.advert.contact)
+        .or_else(|| local.bootstrap.choose(local.random.of(Mechanism::Shards)))?
+        .clone();
     // Its pong makes it a contact again.
     local.table.shard_contacts.forget(contact.id);
     local.introduce(now, &contact);

@@ -6,6 +6,7 @@ use rand::seq::IteratorRandom;
 
 use super::local::Local;
 use crate::limits::UNKNOWN_ROUND_TRIP;
+use crate::random::Mechanism;
 use crate::{Advert, Contact, Coordinates, Time};
 
 /// Enough samples to tell a handful of regions apart.
@@ -43,7 +44,7 @@ impl Sampler {
             return;
         }
         if self.rounds > 0 {
-            local.table.update_coordinates(&mut local.rng);
+            local.table.update_coordinates(local.random.of(Mechanism::Coordinates));
             // If no other peer has coordinates yet, this one becomes the origin.
             let new = *local.table.locator.coordinates.get_or_insert_default();
             let is_off =
@@ -56,10 +57,12 @@ impl Sampler {
         let least = if is_gossiping || self.rounds >= EAGER_ROUNDS { 1 } else { EAGER_SAMPLES };
         let locator = &local.table.locator;
         let unsampled = || local.table.live().filter(|advert| !locator.has_sample(advert.contact.id));
-        let mut targets =
-            unsampled().sample(&mut local.rng, ENOUGH_SAMPLES.saturating_sub(locator.samples()).max(least));
+        let mut targets = unsampled().sample(
+            local.random.of(Mechanism::Coordinates),
+            ENOUGH_SAMPLES.saturating_sub(locator.samples()).max(least),
+        );
         let distance = |advert: &Advert| Coordinates::round_trip_ms(locator.coordinates, advert.coordinates);
-        let choices = unsampled().sample(&mut local.rng, NEAR_CHOICES);
+        let choices = unsampled().sample(local.random.of(Mechanism::Coordinates), NEAR_CHOICES);
         targets.extend(choices.into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b))));
         let mut targets: Vec<Contact> = targets.into_iter().map(|advert| advert.contact.clone()).collect();
         targets.sort_by_key(|contact| contact.id);
