@@ -32,6 +32,8 @@ pub(super) struct Process {
     pub frozen: Option<Vec<Stimulus>>,
     /// On a shared core, what has come since its timer fell due, and waits with that timer for its turn.
     pub behind_timer: Vec<Stimulus>,
+    /// On a busy machine, what has come since it was woken, and waits with it for a core.
+    pub awaiting_core: Vec<Stimulus>,
     pub software: Software,
     pub processor: Processor,
     pub drafter: Drafter,
@@ -71,6 +73,8 @@ pub(super) enum Alarm {
     Remind(Wave),
     /// For [`KeepWarm`].
     Filler,
+    /// Its wait for a core is over.
+    Core,
 }
 
 impl Software {
@@ -111,6 +115,7 @@ impl Process {
             has_left: false,
             frozen: None,
             behind_timer: Vec::new(),
+            awaiting_core: Vec::new(),
             software,
             processor,
             drafter: Drafter::default(),
@@ -194,6 +199,11 @@ impl Processor {
         jobs.iter_mut().for_each(|job| job.stop_at(stop.block));
         self.compute.shorten(std::mem::replace(due, sooner) - sooner);
         Some(sooner)
+    }
+
+    /// How long the piece under way has taken, if it is `due` then.
+    pub fn time_of(&self, due: Nanos) -> Option<Duration> {
+        self.running.as_ref().filter(|it| it.due == due).map(|it| Duration::from_nanos(due - it.began))
     }
 
     /// The answer to the piece under way, if that is `due` then.
