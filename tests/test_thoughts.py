@@ -11,7 +11,7 @@ QUESTION = [{"role": "user", "content": "Rain in Oslo?"}]
 SCHEMA = {"type": "object", "properties": {"rain": {"type": "boolean"}}, "required": ["rain"], "additionalProperties": False}
 FUNCTION = {"name": "report", "description": "", "parameters": SCHEMA}
 # Some thoughts, and then some words.
-PENSIVE = {"seed": 1, "temperature": 1, "logit_bias": {str(THOUGHT): 3, str(END): 1, str(THINK): -100, str(CALL): -100}}
+PENSIVE = {"seed": 2, "temperature": 1, "logit_bias": {str(THOUGHT): 3, str(END): 1, str(THINK): -100, str(CALL): -100}}
 
 
 @pytest.fixture(scope="module")

@@ -1,11 +1,13 @@
 //! From logits to a token.
 
-use crate::{InputError, Kernels, random};
+use crate::gumbel::Noise;
+use crate::shortlist::{self, Candidate};
+use crate::{InputError, Kernels};
 use serde::{Deserialize, Serialize};
-use std::{borrow::Cow, collections::BTreeMap};
+use std::borrow::Cow;
 
-/// How to pick tokens. The randomness is a function of the seed and the position, so whoever holds an activation
-/// and the session's [`History`] picks the same token from it. The default is greedy.
+/// How to pick tokens. The randomness is a function of the seed, the position and the token, so whoever holds an
+/// activation and the session's [`History`] picks the same token from it. The default is greedy.
 ///
 /// The rules apply in the order of the fields, which is also the order of Hugging Face's transformers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,33 +93,14 @@ impl Sampling {
     }
 
     /// Picks the token that follows `position`. A token whose logit is NaN or minus infinity is never preferred.
+    ///
+    /// Tokens of `history` beyond `position` do not count, so one history serves a step and all its drafts.
     pub fn pick(&self, logits: &[f32], position: u32, history: &History) -> u32 {
-        let logits = &*self.adjust(logits, history);
-        let (likeliest, peak) = greatest(logits);
-        if self.is_greedy() || !peak.is_finite() {
-            return likeliest;
-        }
-        let exponent = |logit: &f32| ((logit - peak) / self.temperature).max(f32::MIN);
-        let mut weights: Vec<f32> = logits.iter().map(exponent).collect();
-        Kernels::best().exp(&mut weights);
-        if self.top_k > 0 || self.top_p < 1.0 {
-            self.drop_unlikely(logits, &mut weights);
-        }
-        if self.min_p > 0.0 {
-            // The likeliest token's weight is 1.
-            weights.iter_mut().filter(|weight| **weight < self.min_p).for_each(|weight| *weight = 0.0);
-        }
-
-        let mut left = random::unit(self.seed, position.into()) * sum(weights.iter().copied());
-        let drawn = weights.iter().position(|&weight| {
-            left -= f64::from(weight);
-            left < 0.0
-        });
-        drawn.map_or(likeliest, |token| token as u32)
+        self.draw(&self.adjust(logits, position, history), position)
     }
 
     /// Applies the bias and the penalties.
-    fn adjust<'a>(&self, logits: &'a [f32], history: &History) -> Cow<'a, [f32]> {
+    pub(crate) fn adjust<'a>(&self, logits: &'a [f32], position: u32, history: &History) -> Cow<'a, [f32]> {
         let mut logits = Cow::Borrowed(logits);
         for &(token, bias) in &self.logit_bias {
             if let Some(logit) = logits.to_mut().get_mut(token as usize) {
@@ -127,12 +110,18 @@ impl Sampling {
         if !self.needs_history() {
             return logits;
         }
-        let mut times_generated = BTreeMap::<u32, u32>::new();
-        for (position, &token) in (0..).zip(&history.tokens) {
-            *times_generated.entry(token).or_default() += u32::from(position >= history.prompt_len);
+        let mut times_generated = vec![None::<u32>; logits.len()];
+        let tokens = (0..=position).zip(&history.tokens);
+        for (position, &token) in tokens.clone() {
+            if let Some(times) = times_generated.get_mut(token as usize) {
+                *times.get_or_insert(0) += u32::from(position >= history.prompt_len);
+            }
         }
-        for (token, times) in times_generated {
-            let Some(logit) = logits.to_mut().get_mut(token as usize) else { continue };
+        for (_, &token) in tokens {
+            let Some(times) = times_generated.get_mut(token as usize).and_then(Option::take) else {
+                continue;
+            };
+            let logit = &mut logits.to_mut()[token as usize];
             *logit = if *logit > 0.0 {
                 *logit / self.repetition_penalty
             } else {
@@ -145,24 +134,50 @@ impl Sampling {
         logits
     }
 
-    /// Zeroes the weights outside the top k, then outside the top p. The likeliest token always stays.
-    fn drop_unlikely(&self, logits: &[f32], weights: &mut [f32]) {
-        let mut ranking: Vec<usize> = (0..weights.len()).collect();
-        // By logits, as a high temperature rounds different ones to one weight. A NaN ranks last, and both zeros alike.
-        let merit = |token: usize| logits[token].max(f32::NEG_INFINITY) + 0.0;
-        // Stable, so the lower id wins a tie.
-        ranking.sort_by(|&a, &b| merit(b).total_cmp(&merit(a)));
-        let top_k = if self.top_k == 0 { ranking.len() } else { ranking.len().min(self.top_k as usize) };
-        let candidates = ranking[..top_k].iter().map(|&token| weights[token]);
-
-        let mut left = f64::from(self.top_p) * sum(candidates.clone());
-        let last_kept = candidates.into_iter().position(|weight| {
-            left -= f64::from(weight);
-            left <= 0.0
-        });
-        for &token in &ranking[last_kept.map_or(top_k, |rank| rank + 1)..] {
-            weights[token] = 0.0;
+    /// Applies the other rules to logits that have been [adjusted](Self::adjust).
+    pub(crate) fn draw(&self, logits: &[f32], position: u32) -> u32 {
+        let (likeliest, peak) = greatest(logits);
+        if self.is_greedy() || !peak.is_finite() {
+            return likeliest;
         }
+        let noise = Noise::new(self.seed, position);
+        // The likeliest token's weight is 1.
+        let is_likely = |&(_, weight): &(u32, f32)| weight >= self.min_p || self.min_p.is_nan();
+        let drawn = match self.shortlist(logits, peak) {
+            Some(kept) => noise.race(kept.iter().map(|it| (it.token, it.weight)).filter(is_likely)),
+            None => noise.race((0..).zip(self.weights(logits.iter().copied(), peak)).filter(is_likely)),
+        };
+        drawn.unwrap_or(likeliest)
+    }
+
+    /// The tokens within the top k, and then within the top p. `None` if neither is asked for.
+    fn shortlist(&self, logits: &[f32], peak: f32) -> Option<Vec<Candidate>> {
+        if self.top_k > 0 {
+            let mut kept = shortlist::top_k(logits, self.top_k as usize);
+            let weights = self.weights(kept.iter().map(|it| it.logit), peak);
+            kept.iter_mut().zip(weights).for_each(|(it, weight)| it.weight = weight);
+            return Some(if self.top_p < 1.0 {
+                shortlist::top_p(kept.into_iter(), self.top_p)
+            } else {
+                kept
+            });
+        }
+        (self.top_p < 1.0).then(|| {
+            let weights = self.weights(logits.iter().copied(), peak);
+            let all = logits.iter().zip(&weights).enumerate().map(|(token, (logit, &weight))| Candidate {
+                token: token as u32,
+                logit: logit.max(f32::NEG_INFINITY),
+                weight,
+            });
+            shortlist::top_p(all, self.top_p)
+        })
+    }
+
+    fn weights(&self, logits: impl Iterator<Item = f32>, peak: f32) -> Vec<f32> {
+        let mut weights =
+            Vec::from_iter(logits.map(|logit| ((logit - peak) / self.temperature).max(f32::MIN)));
+        Kernels::best().exp(&mut weights);
+        weights
     }
 
     pub(crate) fn is_greedy(&self) -> bool {
@@ -172,12 +187,15 @@ impl Sampling {
 
 /// The first token with the greatest logit, and that logit.
 fn greatest(logits: &[f32]) -> (u32, f32) {
-    (0..).zip(logits).fold(
-        (0, f32::NEG_INFINITY),
-        |best, (token, &logit)| if logit > best.1 { (token, logit) } else { best },
-    )
-}
-
-fn sum(weights: impl Iterator<Item = f32>) -> f64 {
-    weights.map(f64::from).sum()
+    /// A run is first searched without a branch, which compiles to SIMD.
+    const RUN: usize = 64;
+    let mut best = (0, f32::NEG_INFINITY);
+    for (first, run) in (0..).step_by(RUN).zip(logits.chunks(RUN)) {
+        if run.iter().fold(false, |any, &logit| any | (logit > best.1)) {
+            best = (first..)
+                .zip(run.iter().copied())
+                .fold(best, |best, it| if it.1 > best.1 { it } else { best });
+        }
+    }
+    best
 }

@@ -22,13 +22,13 @@ fn reference(name: &str, kernels: Kernels) -> Reference {
     Reference::new(Arc::new(open(name, kernels))).unwrap()
 }
 
-/// If these change on purpose, raise `ARITHMETIC_REVISION`.
+/// If a greedy one changes on purpose, raise `ARITHMETIC_REVISION`. A change to the sampler alone is one of the wire's.
 #[test]
 fn every_instruction_set_gives_the_golden_digests() {
     for kernels in Kernels::available() {
         for (name, temperature, golden) in [
             ("seeded:96", 0.0, "4265f0c8393e6814"),
-            ("seeded:96", 0.8, "3e6c89394a891513"),
+            ("seeded:96", 0.8, "6ceb1b584eee311b"),
             ("hashed:96", 0.8, "975981987d382a5d"),
         ] {
             let generated = reference(name, kernels).run(&tokens(0, 50), &Sampling::new(7, temperature), 100);

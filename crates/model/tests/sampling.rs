@@ -14,7 +14,7 @@ fn assert_draws(sampling: Sampling, weights: [f32; 4]) {
 fn assert_draws_after(history: &History, sampling: Sampling, weights: [f32; 4]) {
     const DRAWS: u32 = 40_000;
     let mut counts = [0u32; 4];
-    for position in 0..DRAWS {
+    for position in 4..4 + DRAWS {
         counts[sampling.pick(&PROBABILITIES.map(f32::ln), position, history) as usize] += 1;
     }
     for (count, weight) in counts.into_iter().zip(weights) {
@@ -71,7 +71,61 @@ fn only_the_repetition_penalty_counts_the_prompt() {
     assert_draws_after(&history, Sampling { repetition_penalty: 2.0, ..plain }, [0.01, 0.16, 0.04, 0.3]);
 
     let greedy = Sampling { repetition_penalty: 2.0, ..Sampling::default() };
-    assert_eq!(greedy.pick(&[3.0, 0.0, 0.0, 2.0], 0, &history), 3);
+    assert_eq!(greedy.pick(&[3.0, 0.0, 0.0, 2.0], 3, &history), 3);
+}
+
+#[test]
+fn a_token_beyond_the_position_is_not_penalised() {
+    let history = History { tokens: vec![2, 0], prompt_len: 1 };
+    let sampling = Sampling { presence_penalty: 2.0, ..Sampling::default() };
+    assert_eq!([0, 1].map(|position| sampling.pick(&[3.0, 2.0, 0.0], position, &history)), [0, 1]);
+}
+
+/// Pearson's statistic, for counts that should follow `weights`. Its mean is one less than their number.
+fn chi_squared(counts: &[u32], weights: &[f32]) -> f32 {
+    let scale = counts.iter().sum::<u32>() as f32 / weights.iter().sum::<f32>();
+    counts
+        .iter()
+        .zip(weights)
+        .map(|(&count, weight)| (count as f32 - weight * scale).powi(2) / (weight * scale))
+        .sum()
+}
+
+#[test]
+fn a_long_tail_is_drawn_in_proportion_over_seeds_and_over_positions() {
+    let weights = Vec::from_iter((0..200).map(|token| 1.0 / (1 + token * 77 % 200) as f32));
+    let logits = Vec::from_iter(weights.iter().map(|weight| weight.ln()));
+    for (seeds, positions) in [(1, 50_000), (50_000, 1), (224, 224)] {
+        let mut counts = [0; 200];
+        for sampling in (0..seeds).map(|seed| Sampling::new(seed, 1.0)) {
+            (0..positions).for_each(|at| counts[sampling.pick(&logits, at, NO_HISTORY) as usize] += 1);
+        }
+        // Four standard deviations either way.
+        assert!((119.0..279.0).contains(&chi_squared(&counts, &weights)), "{seeds} seeds drew {counts:?}");
+    }
+}
+
+#[test]
+fn neighbouring_seeds_and_positions_draw_independently() {
+    let draw = |seed, position| Sampling::new(seed, 1.0).pick(&[0.0; 10], position, NO_HISTORY) as usize;
+    for (seeds_apart, positions_apart) in [(0, 1), (1, 0), (1, 1)] {
+        let mut pairs = [0; 100];
+        (0..20_000).for_each(|at| {
+            pairs[10 * draw(7, 2 * at) + draw(7 + seeds_apart, 2 * at + positions_apart)] += 1
+        });
+        assert!((43.0..155.0).contains(&chi_squared(&pairs, &[1.0; 100])), "{pairs:?}");
+    }
+}
+
+/// A running sum of probabilities would shift under every later token.
+#[test]
+fn banning_a_token_changes_only_the_picks_that_were_that_token() {
+    let (plain, logits) = (Sampling::new(8, 1.0), [0.0; 20]);
+    let banning = Sampling { logit_bias: vec![(3, f32::NEG_INFINITY)], ..plain.clone() };
+    for position in 0..1000 {
+        let [before, after] = [&plain, &banning].map(|sampling| sampling.pick(&logits, position, NO_HISTORY));
+        assert_eq!(before == after, before != 3);
+    }
 }
 
 #[test]

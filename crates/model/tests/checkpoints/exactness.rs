@@ -15,7 +15,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "5f9af9f7dce841a4", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "af3ddc203bb32047", "{kernels:?}");
     }
 }
 
