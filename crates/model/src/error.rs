@@ -29,6 +29,11 @@ pub enum ModelError {
     WrongArithmetic { sum: &'static str, digest: Digest, known: &'static str },
     #[error(transparent)]
     Device(#[from] DeviceError),
+    #[error(
+        "`{drafter}` cannot draft for `{target}`: their vocabularies differ, first at token {token}; \
+         use a smaller model of the same family, or `--draft lookup`"
+    )]
+    OtherVocabulary { drafter: String, target: String, token: u32 },
     #[error("there is no block {index}; the model has blocks 0..{blocks}")]
     NoSuchBlock { index: u16, blocks: u16 },
     #[error("`{name}` is not for export; use `seeded:N`")]

@@ -34,6 +34,11 @@ impl Noise {
         leader.map(|(_, token)| token)
     }
 
+    /// What is added to the logarithm of a token's weight, nearly: no pick may depend on this.
+    pub fn of(self, token: u32) -> f32 {
+        -(-(-self.uniform(token) as f32).ln_1p()).ln()
+    }
+
     /// Between 2⁻⁵³ and 37. So a weight of 2⁻⁶⁴, which is what the kernels give a banned token, never beats one of 1.
     fn delay(self, token: u32) -> f64 {
         -ln(1.0 - self.uniform(token))

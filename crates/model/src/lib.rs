@@ -32,6 +32,7 @@ mod decimal;
 mod decoder;
 pub mod device;
 mod digest;
+mod draft;
 mod encoder;
 mod error;
 mod export;
@@ -70,6 +71,7 @@ pub use chat::{
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
 pub use decimal::Decimal;
 pub use digest::Digest;
+pub use draft::{Draft, DraftSession, Drafter};
 pub use error::{InputError, ModelError};
 pub use export::export;
 pub use finite::NotFinite;

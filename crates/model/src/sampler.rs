@@ -62,8 +62,8 @@ impl Sampler {
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
                 let allowed = grammar.allowed(model.info().vocabulary)?;
-                let mask = |(&logit, &is_allowed)| if is_allowed { logit } else { f32::NEG_INFINITY };
-                let masked: Vec<f32> = logits.iter().zip(&allowed).map(mask).collect();
+                let mut masked = logits.clone();
+                mask(&mut masked, &allowed);
                 let due = due.filter(|&due| allowed[due as usize]);
                 let token = due.unwrap_or_else(|| sampling.pick(&masked, position, history));
                 if !allowed[token as usize] {
@@ -75,5 +75,12 @@ impl Sampler {
         self.history.tokens.push(token);
         self.thought_budget.iter_mut().for_each(|budget| budget.push(model, token));
         Ok(Pick { token, logprobs: self.top_logprobs.map(|top| Logprobs::of(token, &logits, top)), is_last })
+    }
+}
+
+/// Bans each token that is not `allowed`.
+pub(crate) fn mask(logits: &mut [f32], allowed: &[bool]) {
+    for (logit, &is_allowed) in logits.iter_mut().zip(allowed) {
+        *logit = if is_allowed { *logit } else { f32::NEG_INFINITY };
     }
 }

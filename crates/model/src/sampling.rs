@@ -122,16 +122,31 @@ impl Sampling {
                 continue;
             };
             let logit = &mut logits.to_mut()[token as usize];
-            *logit = if *logit > 0.0 {
-                *logit / self.repetition_penalty
-            } else {
-                *logit * self.repetition_penalty
-            };
-            if times > 0 {
-                *logit -= self.presence_penalty + self.frequency_penalty * times as f32;
-            }
+            *logit = self.penalise(*logit, times);
         }
         logits
+    }
+
+    /// The same for the logit of one token, which is in `history`.
+    pub(crate) fn adjust_one(&self, token: u32, logit: f32, history: &History) -> f32 {
+        let biases = self.logit_bias.iter().filter(|&&(biased, _)| biased == token);
+        let logit = biases.fold(logit, |logit, (_, bias)| logit + bias);
+        if !self.needs_history() {
+            return logit;
+        }
+        let generated = &history.tokens[history.prompt_len as usize..];
+        self.penalise(logit, generated.iter().filter(|&&other| other == token).count() as u32)
+    }
+
+    /// For a token of the session, which has been generated so many `times`.
+    fn penalise(&self, logit: f32, times: u32) -> f32 {
+        let logit =
+            if logit > 0.0 { logit / self.repetition_penalty } else { logit * self.repetition_penalty };
+        if times > 0 {
+            logit - (self.presence_penalty + self.frequency_penalty * times as f32)
+        } else {
+            logit
+        }
     }
 
     /// Applies the other rules to logits that have been [adjusted](Self::adjust).

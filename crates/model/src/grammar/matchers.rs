@@ -33,6 +33,8 @@ pub enum Request {
     },
     Mask(u64),
     Consume(u64, Vec<u32>),
+    /// Takes back so many tokens.
+    Rollback(u64, usize),
     Forget(Vec<u64>),
 }
 
@@ -83,6 +85,12 @@ impl Service for Matchers {
                     matcher.consume_token(token).map_err(first_line)?;
                 }
                 return Ok(Reply::Consumed { is_complete: matcher.is_stopped() });
+            }
+            Request::Rollback(id, count) => {
+                let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
+                matcher.rollback(count).map_err(first_line)?;
+                // It would take the tokens that come in their place for the same.
+                matcher.invalidate_bias_cache();
             }
             Request::Forget(ids) => ids.iter().for_each(|id| drop(self.by_id.remove(id))),
         }

@@ -4,6 +4,7 @@
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
 mod any_order;
+mod drafts;
 mod lark;
 mod matchers;
 mod objects;

@@ -24,7 +24,7 @@ const MOST_TO_INDEX: Cost = Cost { cpu: Duration::from_secs(30), bytes: 1_000_00
 const MOST_BYTES: usize = 300_000_000;
 /// For a compilation, or a piece of a replay.
 const MOST_CPU_TO_BUILD: Duration = Duration::from_secs(5);
-const TOKENS_PER_PIECE: usize = 32;
+pub const TOKENS_PER_PIECE: usize = 32;
 /// A step takes about a millisecond. Others wait meanwhile, so a request has a store of CPU time for its steps, to
 /// which each step adds a little.
 const MOST_CPU_STORED: Duration = Duration::from_secs(2);
@@ -127,6 +127,11 @@ impl Pool {
 }
 
 impl Tenant {
+    /// A new one of the same pool.
+    pub fn another(&self) -> Tenant {
+        self.pool.admit()
+    }
+
     pub fn new_handle(&self) -> Handle {
         Handle { id: unique_number(), seat: self.seat.clone() }
     }

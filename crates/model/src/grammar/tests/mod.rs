@@ -1,6 +1,7 @@
 //! Each family's markup, from its template to the parts of an answer. The templates here keep only the markup.
 
 mod call_formats;
+mod drafts;
 mod key_order;
 
 use super::*;

@@ -1,0 +1,43 @@
+# What guesses the drafts
+
+## The problem
+
+A trip through the chain can confirm several tokens, if the client can guess them, knows how sure it is, and never lets the guessing delay a real token.
+Every wrong guess must also be taken out of KV caches again, the peers' and the drafter's own.
+
+## Cutting a KV cache back
+
+Keys and values could already be cut anywhere, since attention gives what lies beyond the end a weight of exactly zero, and a sliding window keeps its old pages.
+Only `hashed` could not: it keeps a running hash. A hash for each position would take the main job's simulation gigabytes, so it keeps one for each page and a ring of the last 32, 256 bytes a cache.
+That is the contract on `Cache::truncate` for any block with a running state. The hash could also be run backwards from a span's inputs, in less memory, but then a cache could not be cut by itself.
+
+## Two drafters
+
+**A small model** samples with the session's own noise and rules. Suppose that the large model's logits are the small one's plus an error, and that the error is Gumbel noise too. Then the chance of a hit is a softmax
+of `logit + temperature × noise`, times a constant. An earlier study fitted 0.89 to the noisy scores at temperature 0.8, which is 1.1 for each unit of logit. We guessed that
+the same 1.1 would hold at temperature 0. It does, so nothing was fitted again.
+
+**Lookup** has hash chains over the last 1, 2, 4 and 8 tokens. Up to 32 earlier places vote for what followed them, each with its match's length to the power 1.5, against 4 votes for a token
+that is new. Both constants were first guesses, and were kept. A suffix automaton would find the longest match exactly, but is hard to cut back.
+
+SmolLM2-1.7B answered the prompts of `scripts/draft-prompts.json`, with up to 200 tokens each, and each drafter guessed every token from the true text before it
+(`cargo bench -p relay-model --bench drafts`). Each cell is the mean confidence and the rate of hits. The tuning prompts gave the same picture.
+
+| held-out prompts | 135M, temperature 0 | 135M, 0.8 | lookup, 0 | lookup, 0.8 |
+| --- | --- | --- | --- | --- |
+| all, of about 2,000 tokens | 0.777, 0.773 | 0.752, 0.753 | 0.245, 0.253 | 0.232, 0.235 |
+| confidence 0.1 to 0.3 | 0.22, 0.20 | 0.23, 0.23 | 0.20, 0.17 | 0.19, 0.15 |
+| 0.3 to 0.5 | 0.40, 0.39 | 0.41, 0.40 | 0.39, 0.47 | 0.38, 0.44 |
+| 0.5 to 0.7 | 0.60, 0.60 | 0.60, 0.63 | 0.60, 0.67 | 0.60, 0.69 |
+| 0.7 to 0.9 | 0.80, 0.80 | 0.81, 0.79 | 0.80, 0.79 | 0.81, 0.86 |
+| over 0.9 | 0.98, 0.98 | 0.98, 0.98 | 0.94, 0.92 | 0.94, 0.94 |
+
+A lookup took 0.3 µs at the median, and 2.3 µs after 129,000 tokens. Indexing those took 41 ms, once, on another thread. Another pair of models will have another constant,
+and the session rescales confidences by its real hits.
+
+## Beside the trip
+
+- **Threads.** A small model has a pool of its own, at a low priority, and reads a prompt 64 tokens at a time, so that other sessions' guesses come between. A lookup with no grammar is done on the client's own
+  task. At most 16 guesses are under way, since real tokens are sampled on the same blocking threads. Guesses of several sessions are not batched.
+- **Grammars.** A drafter has its own matcher, which it rolls back, and its own account in the sandboxes. With the answer's account, drafts could have used up its CPU time and made it fail.
+- **Next turns.** Finished sessions' KV caches are kept by scope, within the same 2 GiB as the live ones, and give way to those.
