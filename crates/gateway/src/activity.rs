@@ -50,6 +50,8 @@ pub struct Summary {
     pub sessions: usize,
     pub stalled: usize,
     repairs: u64,
+    /// Since the gateway started. `None` until a session has had drafts.
+    tokens_a_trip: Option<f32>,
     seconds: VecDeque<Second>,
     /// How many sessions pass each peer.
     #[serde(skip)]
@@ -96,7 +98,16 @@ impl Activity {
             *passing.entry(peer).or_default() += 1;
         }
         let (sessions, repairs) = (state.sessions.len(), self.metrics.repairs.get());
-        Summary { sessions, stalled: state.stalled(), repairs, seconds: state.seconds.clone(), passing }
+        let (trips, tokens) = (self.metrics.trips.get(), self.metrics.trip_tokens.get());
+        let tokens_a_trip = (trips > 0).then(|| tokens as f32 / trips as f32);
+        Summary {
+            sessions,
+            stalled: state.stalled(),
+            repairs,
+            tokens_a_trip,
+            seconds: state.seconds.clone(),
+            passing,
+        }
     }
 
     /// The state, with the seconds that have passed filed away.
@@ -154,6 +165,11 @@ impl Record {
                     metrics.pace.observe(wait);
                     self.activity.state().waits_ms.push(wait as f32 * 1e3);
                 }
+            }
+            SessionEvent::Trip { tokens, rows } => {
+                metrics.trips.inc();
+                metrics.trip_tokens.inc_by(tokens.into());
+                metrics.trip_rows.inc_by(rows.into());
             }
             SessionEvent::Route(ref chain) => {
                 let is_repair = self.tokens > 0;

@@ -14,6 +14,10 @@ type CountsByLabel = Family<[(&'static str, &'static str); 1], Counter>;
 /// What is counted as it happens. The rest is read at each scrape.
 pub struct Metrics {
     pub tokens: Counter,
+    /// Of sessions with drafts: their trips through the chain, and the tokens and rows of those.
+    pub trips: Counter,
+    pub trip_tokens: Counter,
+    pub trip_rows: Counter,
     pub repairs: Counter,
     pub first_token: Histogram,
     pub pace: Histogram,
@@ -27,6 +31,9 @@ impl Metrics {
         let seconds = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
         Metrics {
             tokens: Counter::default(),
+            trips: Counter::default(),
+            trip_tokens: Counter::default(),
+            trip_rows: Counter::default(),
             repairs: Counter::default(),
             first_token: seconds(),
             pace: seconds(),

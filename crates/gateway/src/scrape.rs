@@ -28,6 +28,9 @@ async fn scrape(State(app): State<Arc<App>>) -> Response {
     gateway.register("stalled_sessions", "Of those, the stalled", gauge(now.stalled));
     gateway.register("sessions", "Sessions that have ended", metrics.ends.clone());
     gateway.register("tokens", "Tokens delivered", metrics.tokens.clone());
+    gateway.register("trips", "Trips through the chain, of sessions with drafts", metrics.trips.clone());
+    gateway.register("trip_tokens", "Tokens that those have yielded", metrics.trip_tokens.clone());
+    gateway.register("trip_rows", "Rows that they have taken, wrong drafts too", metrics.trip_rows.clone());
     gateway.register("repairs", "Changes of chain after a first token", metrics.repairs.clone());
     gateway.register("stalls", "Notices of a stall", metrics.stalls.clone());
     gateway.register("first_token_seconds", "The wait for a first token", metrics.first_token.clone());

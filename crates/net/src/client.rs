@@ -7,11 +7,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use libp2p::kad::Mode;
-use relay_model::Model;
+use relay_model::{Grammar, Model};
 use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, SessionId, Verify};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::drafting::Drafting;
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::Reachability;
@@ -53,6 +54,7 @@ impl Client {
         let options = NodeOptions { has_founded: false, ..options };
         let (id, model) = (options.identity.id(), options.model.clone());
         let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
+        let drafting = Drafting::new(options.drafter.clone());
         let node = Node::new(
             machine,
             behaviour::swarm(&options, Mode::Client),
@@ -66,6 +68,7 @@ impl Client {
         let strangers = node.strangers.clone();
         let mut task = Task {
             node,
+            drafting,
             model: model.clone(),
             inbox,
             commands: commands.downgrade(),
@@ -120,12 +123,17 @@ impl Client {
 
     /// Starts a session that samples its own tokens.
     pub fn generate(&self, request: Request) -> Session {
-        Session(self.ask(Request { caller_chooses: false, ..request }))
+        Session(self.ask(Request { caller_chooses: false, ..request }, None))
     }
 
     /// Starts a session in which the caller sees the logits and chooses each token.
     pub fn steer(&self, request: Request) -> Steered {
-        self.ask(Request { caller_chooses: true, ..request })
+        self.steer_within(request, None)
+    }
+
+    /// The same for a caller that chooses within `grammar`, which the session's drafts then keep to as well.
+    pub fn steer_within(&self, request: Request, grammar: Option<Grammar>) -> Steered {
+        self.ask(Request { caller_chooses: true, ..request }, grammar.map(Box::new))
     }
 
     /// Looks at the swarm afresh, and returns the adverts of all the peers that it finds.
@@ -150,19 +158,27 @@ impl Client {
         let _ = tokio::time::timeout(SHUTDOWN_GRACE, running.changed()).await;
     }
 
-    fn ask(&self, request: Request) -> Steered {
+    fn ask(&self, request: Request, grammar: Option<Box<Grammar>>) -> Steered {
         let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
         let (sender, events) = mpsc::unbounded_channel();
         let waited = if ticket == 0 { self.waited } else { Duration::ZERO };
         let follows_default = self.verify.is_none() && !request.verified;
         let request = if self.verify == Some(true) { request.verifying(Verify::Always) } else { request };
-        let _ = self.commands.send(Command::Ask { ticket, request, follows_default, waited, events: sender });
+        let _ = self.commands.send(Command::Ask {
+            ticket,
+            request,
+            grammar,
+            follows_default,
+            waited,
+            events: sender,
+        });
         Steered::new(ticket, events, self.commands.clone())
     }
 }
 
 struct Task {
     node: Node<relay_protocol::Client>,
+    drafting: Drafting,
     model: Arc<Model>,
     inbox: mpsc::UnboundedReceiver<Command>,
     commands: mpsc::WeakUnboundedSender<Command>,
@@ -176,6 +192,7 @@ struct Reader {
     events: mpsc::UnboundedSender<SteeredEvent>,
     unread: u32,
     provisional: Option<Provisional>,
+    grammar: Option<Box<Grammar>>,
 }
 
 impl Task {
@@ -191,6 +208,7 @@ impl Task {
         while let Some(news) = self.node.news.pop_front() {
             self.deliver(news, cx);
         }
+        self.draft(cx);
         if !self.surveys.is_empty() && !self.node.machine.surveying() {
             for survey in self.surveys.drain(..) {
                 let _ = survey.send(self.node.machine.adverts().cloned().collect());
@@ -199,17 +217,33 @@ impl Task {
         if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    /// Passes orders to the drafter, and its guesses back. What the machine makes of those is sent in the task's next turn.
+    fn draft(&mut self, cx: &mut Context<'_>) {
+        loop {
+            let answer = match self.node.machine.poll_draft_order() {
+                Some(order) => match (order.session, self.drafting.order(order)) {
+                    (session, Poll::Ready(draft)) => Poll::Ready((session, draft)),
+                    (_, Poll::Pending) => continue,
+                },
+                None => self.drafting.poll(cx),
+            };
+            let Poll::Ready((session, draft)) = answer else { return };
+            self.node.machine.on_draft(self.node.now(), session, draft);
+            cx.waker().wake_by_ref();
+        }
+    }
+
     fn execute(&mut self, command: Command) {
         let now = self.node.now();
         match command {
-            Command::Ask { ticket, mut request, follows_default, waited, events } => {
+            Command::Ask { ticket, mut request, grammar, follows_default, waited, events } => {
                 let mut provisional = None;
                 if follows_default && self.is_public() {
                     request = request.verifying(Verify::WherePossible);
                 } else if follows_default {
                     provisional = Some(Provisional::new(&request, waited, self.model.info().blocks));
                 }
-                self.open(request, waited, Reader { ticket, events, unread: 0, provisional });
+                self.open(request, waited, Reader { ticket, events, unread: 0, provisional, grammar });
             }
             Command::Receipt(ticket) => {
                 let Some(&session) = self.sessions.get(&ticket) else { return };
@@ -243,7 +277,10 @@ impl Task {
 
     fn open(&mut self, request: Request, waited: Duration, reader: Reader) -> SessionId {
         let steered = request.caller_chooses;
+        let drafts = self.drafting.prepare(&request, reader.grammar.as_deref());
+        let request = Request { is_drafted: drafts.is_some(), ..request };
         let session = self.node.machine.ask_after(self.node.now(), waited, request);
+        drafts.into_iter().for_each(|drafts| self.drafting.open(session, drafts));
         self.node.steered.extend(steered.then_some(session));
         self.sessions.insert(reader.ticket, session);
         self.readers.insert(session, reader);
@@ -301,6 +338,7 @@ impl Task {
 
     fn forget(&mut self, session: SessionId) -> Option<Reader> {
         self.node.steered.remove(&session);
+        self.drafting.close(session);
         let reader = self.readers.remove(&session)?;
         self.sessions.remove(&reader.ticket);
         Some(reader)

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use relay_model::Model;
+use relay_model::{Drafter, Model};
 use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
 use tokio::sync::mpsc;
 
@@ -18,6 +18,8 @@ pub struct NodeOptions {
     pub name: Option<String>,
     /// The swarm's model.
     pub model: Arc<Model>,
+    /// Guesses the tokens of a client's sessions, so that a trip through the chain yields several. No token depends on it.
+    pub drafter: Option<Drafter>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
     /// Those of `join` that no user named. They are strangers, whom it only remembers.
@@ -52,6 +54,7 @@ impl NodeOptions {
             name: None,
             position_bytes: model.info().activation_bytes() as u32,
             model,
+            drafter: None,
             join,
             remembered: Vec::new(),
             has_founded: false,

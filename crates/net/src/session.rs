@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use relay_model::{InputError, Model};
+use relay_model::{Grammar, InputError, Model};
 use relay_protocol::{Advert, Floats, Request, SessionEvent, SessionId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -117,6 +117,8 @@ pub(crate) enum Command {
     Ask {
         ticket: Ticket,
         request: Request,
+        /// What its drafts must keep to.
+        grammar: Option<Box<Grammar>>,
         /// Nobody has said whether to verify it.
         follows_default: bool,
         /// How long its user has waited already.

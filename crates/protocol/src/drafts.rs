@@ -3,6 +3,8 @@
 //! A draft changes only time: the client picks every token from a committed row, as it does without them. This module has what
 //! passes between a client and its driver's drafter, and the one bound that clients and peers both keep.
 
+pub use relay_model::Draft;
+
 use crate::SessionId;
 
 /// A client asks its driver's drafter for one guess. A session has one under way at most.
@@ -16,15 +18,6 @@ pub struct DraftOrder {
     pub from: u32,
     /// What follows there, before the token that is to be guessed.
     pub tokens: Vec<u32>,
-}
-
-/// A drafter's guess.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Draft {
-    /// The token.
-    pub token: u32,
-    /// The chance that it is right, if the text before it is.
-    pub confidence: f32,
 }
 
 /// Each committed row pays for this many wrong drafts.

@@ -42,7 +42,8 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
-    let node = swarm.client_options(&memory, args.device, output).await?;
+    let mut node = swarm.client_options(&memory, args.device, output).await?;
+    node.drafter = args.generation.draft.load(&node.model, output)?;
     let (watch, client) =
         (Watch::start(&node)?, Client::start(node.clone())?.verifying(args.generation.verify.0));
     let remember = async || memory.pin_client(&swarm, &node, &client).await;

@@ -9,6 +9,7 @@ use relay_model::Sampling;
 use relay_net::{About, NetError, SwarmKey};
 use relay_protocol::Request;
 
+use crate::draft_flag::DraftFlag;
 use crate::verify_flags::VerifyFlags;
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
@@ -68,6 +69,8 @@ pub struct Generation {
     top_p: Option<f32>,
     #[command(flatten)]
     pub verify: VerifyFlags,
+    #[command(flatten)]
+    pub draft: DraftFlag,
     /// Give up after waiting this long with no progress, for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
     stall_timeout: Duration,

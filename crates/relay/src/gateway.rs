@@ -12,6 +12,7 @@ use relay_protocol::Holding;
 use tokio::net::TcpListener;
 
 use crate::device::DeviceFlag;
+use crate::draft_flag::DraftFlag;
 use crate::flags;
 use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
@@ -65,6 +66,8 @@ pub struct Http {
     stall_timeout: Duration,
     #[command(flatten)]
     pub verify: VerifyFlags,
+    #[command(flatten)]
+    pub draft: DraftFlag,
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -73,6 +76,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut memory = swarm.cached_memory();
     let mut node = swarm.client_options(&memory, args.device, output).await?;
     memory.pin(&swarm, &node)?;
+    node.drafter = args.http.draft.load(&node.model, output)?;
     let listen = args.listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
     let only_dials_out = args.listen.is_none() && !default_socket(&node.join).ip().is_loopback();
     let mut signals = StopSignals::catch()?;

@@ -49,7 +49,8 @@ pub async fn run(
     };
     let swarm = swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
-    let node = swarm.client_options(&memory, device, output).await?;
+    let mut node = swarm.client_options(&memory, device, output).await?;
+    node.drafter = generation.draft.load(&node.model, output)?;
     let watch = Watch::start(&node)?;
     let client = Client::start(node.clone())?.found_after(swarm.search_time()).verifying(generation.verify.0);
     let mut format = AnswerFormat::default();

@@ -4,6 +4,7 @@ mod arguments;
 mod chat;
 mod completions;
 mod device;
+mod draft_flag;
 mod export;
 mod failure;
 mod fetches;

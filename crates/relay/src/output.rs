@@ -140,6 +140,8 @@ pub enum Event {
     Resumed,
     Done {
         digest: String,
+        #[serde(flatten)]
+        trips: Option<Trips>,
     },
     Error {
         code: Code,
@@ -156,6 +158,13 @@ pub enum Code {
     NoHolder,
     Unreachable,
     Failed,
+}
+
+/// What a session with drafts has taken: trips through the chain, and rows, those of wrong drafts too.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Trips {
+    pub trips: u32,
+    pub rows: u32,
 }
 
 impl Event {

@@ -12,7 +12,7 @@ use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 
 use crate::live::Live;
-use crate::output::{Event, Output, count, ends};
+use crate::output::{Event, Output, Trips, count, ends};
 use crate::watch::{Names, Watch};
 
 /// How tokens are written for people.
@@ -44,6 +44,8 @@ pub struct Transcript {
     chain: Vec<(NodeId, Span)>,
     unverified: Vec<Span>,
     generated: Generated,
+    /// `None` without drafts.
+    trips: Option<Trips>,
     max_tokens: u32,
 }
 
@@ -73,6 +75,7 @@ impl Transcript {
             chain: Vec::new(),
             unverified: Vec::new(),
             generated: Generated::default(),
+            trips: None,
         }
     }
 
@@ -155,7 +158,11 @@ impl Transcript {
                 }
             }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
-            SessionEvent::Cached { .. } | SessionEvent::Trip { .. } | SessionEvent::Activations { .. } => {}
+            SessionEvent::Trip { rows, .. } => {
+                let all = self.trips.get_or_insert_default();
+                (all.trips, all.rows) = (all.trips + 1, all.rows + rows);
+            }
+            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Replaying { done, total, left } => {
                 let left_s = left.as_secs();
@@ -177,9 +184,11 @@ impl Transcript {
                 self.generated.digest = digest;
                 let pace = self.live.as_ref().and_then(Live::pace).map(|pace| format!(", {pace}"));
                 self.end_tokens()?;
-                self.output.event(&Event::Done { digest: digest.to_string() })?;
+                self.output.event(&Event::Done { digest: digest.to_string(), trips: self.trips })?;
                 let tokens = count(self.generated.tokens.len(), "token");
-                let summary = format!("done: {tokens}{}, digest {digest}", pace.unwrap_or_default());
+                let a_trip = |all: Trips| self.generated.tokens.len() as f32 / all.trips as f32;
+                let a_trip = self.trips.map(|all| format!(", {:.1} a trip", a_trip(all))).unwrap_or_default();
+                let summary = format!("done: {tokens}{a_trip}{}, digest {digest}", pace.unwrap_or_default());
                 self.note(style(summary).for_stderr().dim())?;
                 return Ok(false);
             }

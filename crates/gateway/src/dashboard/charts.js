@@ -3,7 +3,7 @@
 import { $, count, load, number, svg, time, write } from "./draw.js";
 
 export function drawTiles({ peers, activity }, holders) {
-  const { seconds, sessions, stalled, repairs } = activity;
+  const { seconds, sessions, stalled, repairs, tokens_a_trip } = activity;
   const last = seconds.at(-1);
   const paced = seconds.findLast((second) => second.tokens > 0);
   const serving = peers.filter((peer) => peer.state === "serving");
@@ -16,7 +16,8 @@ export function drawTiles({ peers, activity }, holders) {
     `${fewest < most ? `${fewest} to ` : ""}${count(most, "holder")} a block`,
   );
   tile("#sessions", number(sessions), `the swarm is ${load(serving)}% full`);
-  tile("#rate", number(last.tokens), `peak ${number(Math.max(...seconds.map((second) => second.tokens)))}`);
+  const peak = `peak ${number(Math.max(...seconds.map((second) => second.tokens)))}`;
+  tile("#rate", number(last.tokens), tokens_a_trip ? `${peak}, ${tokens_a_trip.toFixed(1)} a trip` : peak);
   tile(
     "#pace",
     paced ? time(paced.pace_p50_ms) : "–",

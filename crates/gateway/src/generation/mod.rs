@@ -94,7 +94,7 @@ impl Generation {
         };
         // The session before this one must give up its place first.
         self.session = None;
-        self.session = Some(self.caller.open(self.choice, request, order.verify)?);
+        self.session = Some(self.caller.open(self.choice, request, order.grammar.clone(), order.verify)?);
         Ok(())
     }
 
@@ -123,6 +123,7 @@ impl Generation {
             match event {
                 Event::Notice(notice) => return Ok(Some(Step::Notice(notice))),
                 Event::Cached(positions) => self.writer.count_cached(positions),
+                Event::Counted => {}
                 Event::Activations(values) => self.score(values).await?,
                 Event::Choose(choice) => {
                     let token = self.choose(choice.activation().to_vec()).await?;

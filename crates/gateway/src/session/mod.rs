@@ -11,7 +11,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use relay_model::{Digest, Model};
+use relay_model::{Digest, Grammar, Model};
 use relay_net::{Choice, Client, SteeredEvent, peer_name};
 use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
@@ -78,14 +78,20 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
-    /// Starts the request's session number `index`.
-    pub fn open(&self, index: usize, request: Request, verify: Option<bool>) -> Result<Session, ApiError> {
+    /// Starts the request's session number `index`. Its drafts keep to `grammar`.
+    pub fn open(
+        &self,
+        index: usize,
+        request: Request,
+        grammar: Option<Grammar>,
+        verify: Option<bool>,
+    ) -> Result<Session, ApiError> {
         let (App { activity, options, stopping, .. }, client) = (&*self.app, self.client(verify));
         let record = activity.open(self.id.wrapping_add(index as u64))?;
         let request =
             Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
         let events = match request.caller_chooses {
-            true => client.steer(request).boxed(),
+            true => client.steer_within(request, grammar).boxed(),
             false => client.generate(request).map(SteeredEvent::Session).boxed(),
         };
         Ok(Session {
@@ -129,14 +135,14 @@ impl Caller {
         boundary: u16,
         verify: Option<bool>,
     ) -> batch::Task<Floats> {
-        let session = self.open(index, Request::tap(prompt, boundary), verify);
+        let session = self.open(index, Request::tap(prompt, boundary), None, verify);
         batch::task(session, async |mut session: Session| {
             loop {
                 match session.next().await? {
                     Event::Activations(values) => return Ok(Some((Step::Output(values), session))),
                     Event::Notice(notice) => return Ok(Some((Step::Notice(notice), session))),
                     Event::Done(_) => return Ok(None),
-                    Event::Cached(_) | Event::Choose(_) | Event::Token(..) => {}
+                    Event::Cached(_) | Event::Counted | Event::Choose(_) | Event::Token(..) => {}
                 }
             }
         })
@@ -158,6 +164,8 @@ pub enum Event {
     Notice(Value),
     /// The KV cache of this many of the prompt's positions was reused.
     Cached(u32),
+    /// Something that only the metrics tell of.
+    Counted,
     Activations(Floats),
     Choose(Choice),
     /// With the digest up to it.
@@ -212,7 +220,7 @@ fn translate(event: SessionEvent, is_verified: bool) -> Result<Event, ApiError> 
         SessionEvent::Unverified(spans) => {
             json!({"event": "unverified", "blocks": unverified::as_json(&spans)})
         }
-        SessionEvent::Trip { tokens, rows } => json!({"event": "trip", "tokens": tokens, "rows": rows}),
+        SessionEvent::Trip { .. } => return Ok(Event::Counted),
         SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
         SessionEvent::Stalled(stall) => {

@@ -40,6 +40,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let span = args.span_for(model.info().blocks)?;
     args.share_device(&model, span, output)?;
     model.load_ends()?;
+    let drafter = args.http.draft.load(&model, output)?;
     let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;
 
@@ -54,7 +55,11 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         count(span, "block")
     ));
 
-    let node = || NodeOptions { key: founder.key, ..NodeOptions::new(model.clone(), vec![address.clone()]) };
+    let node = || NodeOptions {
+        key: founder.key,
+        drafter: drafter.clone(),
+        ..NodeOptions::new(model.clone(), vec![address.clone()])
+    };
     let client = Client::start(node())?.verifying(args.http.verify.0);
     let (buttons, presses) = mpsc::channel(1);
     let mut gateway = None;

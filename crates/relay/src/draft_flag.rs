@@ -1,0 +1,56 @@
+//! `--draft`: what guesses a session's next tokens.
+
+use std::str::FromStr;
+
+use anyhow::Context;
+use relay_model::{Drafter, Model, ModelError, ModelSpec};
+
+use crate::output::Output;
+use crate::swarm;
+
+#[derive(clap::Args)]
+pub struct DraftFlag {
+    /// Guess tokens, so that one trip through the chain yields several; no answer changes. `lookup` guesses that a text repeats itself. A MODEL is a small one with the same vocabulary, named as for --model, and runs here
+    // Off by default. With a model, a trip yields about three tokens, and with lookup up to several in edits and summaries.
+    // The default becomes `lookup` once the gate shows that drafts take only what repairs can spare. Until then, turn it on
+    // where peers are far apart and have room. See journal/drafter.md.
+    #[arg(long, env = "RELAY_DRAFT", value_name = "MODEL|lookup|none", default_value = "none")]
+    draft: Source,
+}
+
+#[derive(Clone)]
+enum Source {
+    None,
+    Lookup,
+    Model(ModelSpec),
+}
+
+impl FromStr for Source {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Source, String> {
+        match text {
+            "none" => Ok(Source::None),
+            "lookup" => Ok(Source::Lookup),
+            _ => text
+                .parse()
+                .map(Source::Model)
+                .map_err(|error: ModelError| format!("{error}; or `lookup`, or `none`")),
+        }
+    }
+}
+
+impl DraftFlag {
+    /// The drafter for the swarm's model, whose ends are loaded.
+    pub fn load(&self, target: &Model, output: Output) -> anyhow::Result<Option<Drafter>> {
+        match &self.draft {
+            Source::None => Ok(None),
+            Source::Lookup => Ok(Some(Drafter::lookup(target))),
+            Source::Model(spec) => {
+                let model = swarm::open_model(spec, &swarm::default_weights_dir(), output);
+                let drafter = model.and_then(|model| Ok(Drafter::small_model(target, model)?));
+                drafter.map(Some).context("cannot use --draft")
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Times a real model's answers with drafts and without, on three peers and a client that are all 80 ms apart.
+
+    cargo build --release
+    hf download HuggingFaceTB/SmolLM2-1.7B-Instruct --exclude 'onnx/*' --local-dir large
+    hf download HuggingFaceTB/SmolLM2-135M-Instruct --exclude 'onnx/*' --local-dir small
+    scripts/measure-drafts.py --model large --draft small --draft lookup
+
+Each node is a process in a network namespace of its own. It needs /dev/net/tun and iproute2, and reaches no other network.
+Each prompt of draft-prompts.json is answered at temperature 0.8 without drafts, and then with each drafter, which must
+give the same digest. The pace is that from the first token to the last.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(ROOT / "tests"))
+from internet import Internet
+
+PEERS = 3
+
+
+@dataclass
+class Answer:
+    digest: str
+    first_token_s: float
+    pace_ms: float
+    tokens_a_trip: float
+    rows_a_token: float
+
+
+class Swarm:
+    def __init__(self, args: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        self.args, self.internet = args, Internet(args.round_trip_ms / 2)
+        home = stack.enter_context(tempfile.TemporaryDirectory())
+        stack.callback(self.internet.close)
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
+        self.environment |= {"XDG_CACHE_HOME": home, "XDG_STATE_HOME": home, "RELAY_MODEL": args.model}
+        for index in range(PEERS):
+            machine = self.internet.server()
+            blocks = f"{args.blocks * index // PEERS}..{args.blocks * (index + 1) // PEERS}"
+            for event in self.run(machine, "serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:7000"):
+                if event["event"] == "listening":
+                    self.environment.setdefault("RELAY_JOIN", event["address"])
+                if event["event"] == "serving":
+                    break
+        self.client = self.internet.server()
+
+    def run(self, machine: Any, *arguments: str) -> Iterator[dict[str, Any]]:
+        """Starts a command, and gives its events."""
+        command = [*machine.prefix, self.args.relay, "--json", "--quiet", *arguments]
+        process = subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
+        self.internet.processes.append(process)
+        for event in map(json.loads, process.stdout or []):
+            if event["event"] == "error":
+                sys.exit(f"relay {arguments[0]}: {event}")
+            yield event
+
+    def answer(self, prompt: str, seed: int, draft: str) -> Answer:
+        flags = f"--chat --no-verify --temperature 0.8 --seed {seed} --max-tokens {self.args.tokens}".split()
+        events = [(time.monotonic(), it) for it in self.run(self.client, "generate", *flags, "--draft", draft, prompt)]
+        routed = next(at for at, event in events if event["event"] == "route")
+        times, (_, done) = [at for at, event in events if event["event"] == "token"], events[-1]
+        count = len(times)
+        pace_ms = 1000 * (times[-1] - times[0]) / (count - 1)
+        trips, rows = done.get("trips", count), done.get("rows", count)
+        return Answer(done["digest"], times[0] - routed, pace_ms, count / trips, rows / count)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--relay", default=ROOT / "target/release/relay", help="the binary to time")
+    parser.add_argument("--model", required=True, help="the swarm's")
+    parser.add_argument("--blocks", type=int, default=24, help="how many it has")
+    parser.add_argument("--draft", action="append", required=True, help="as for relay; may repeat")
+    parser.add_argument("--prompts", choices=["held_out", "tuning"], default="held_out")
+    parser.add_argument("--tokens", type=int, default=100, help="the most in an answer")
+    parser.add_argument("--round-trip-ms", type=float, default=80)
+    args = parser.parse_args()
+    prompts = json.loads((ROOT / "scripts/draft-prompts.json").read_text())[args.prompts]
+    gains: dict[str, list[float]] = {draft: [] for draft in args.draft}
+    with contextlib.ExitStack() as stack:
+        swarm = Swarm(args, stack)
+        for seed, prompt in enumerate(prompts):
+            plain = swarm.answer(prompt["text"], seed, "none")
+            print(f"{prompt['kind']}: {plain.pace_ms:.0f} ms a token, the first after {plain.first_token_s:.1f} s")
+            for draft, gained in gains.items():
+                it = swarm.answer(prompt["text"], seed, draft)
+                if it.digest != plain.digest:
+                    sys.exit(f"{draft} has changed the answer to: {prompt['text']}")
+                gained.append(plain.pace_ms / it.pace_ms)
+                print(
+                    f"  {Path(draft).name}: {gained[-1]:.2f} times as fast, the first after {it.first_token_s:.1f} s, "
+                    f"{it.tokens_a_trip:.2f} tokens a trip, {it.rows_a_token:.2f} rows a token",
+                    flush=True,
+                )
+    for draft, gained in gains.items():
+        median = statistics.median(gained)
+        print(f"{Path(draft).name}: {median:.2f} times as fast at the median, {min(gained):.2f} to {max(gained):.2f}")
+
+
+if __name__ == "__main__":
+    main()
