@@ -108,7 +108,6 @@ impl Rows {
 
     /// The running hash that these rows come to at `boundary`, after the hash `before` or at the log's start.
     /// Any liar can work that out, so a fuzzer must too.
-    #[cfg(feature = "fuzz")]
     pub fn hash_after(&self, model: &ModelInfo, boundary: u16, before: Option<u64>) -> Option<u64> {
         let mut log = ActivationLog::new(model, boundary, 0..0);
         log.hash_before_first = before.unwrap_or(log.hash_before_first);
