@@ -127,6 +127,8 @@ Their worth was not measured here. The list is not complete: it leaves out most 
 | Lossy paths between regions are priced | 83e913c | `a_minority_of_liars_moves_nothing_and_a_majority_only_so_far` |
 | So is the queue of a far last hop's outputs | 83e913c | `a_last_hop_is_avoided_if_its_outputs_would_queue_on_their_way_to_the_client` |
 | The next hop warns of a silent one | a32fdca | `a_hop_is_asked_to_warn_of_its_source_only_if_it_would_notice_before_the_client` |
+| Peers raise alarms | [alarms](alarms.md) | `a_silent_source_is_asked_once_and_each_of_its_readers_clients_is_told_once` |
+| A standby on a slowed peer is replaced | [alarms](alarms.md) | `a_warm_standby_is_replaced_once_its_peer_is_far_slower_than_most_holders` |
 | A session goes back to a peer that wakes | aa1df48 | `a_session_goes_back_to_a_peer_that_wakes_though_its_stand_in_is_as_good` |
 | A ring stops if its rows cannot reach its client | a02f828 | `a_ring_stops_once_its_rows_cannot_reach_its_client` |
 | A late client rests after each token | 4443219 | `a_session_that_is_slow_anyway_rests_less` |

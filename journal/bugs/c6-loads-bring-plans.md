@@ -6,7 +6,7 @@
 
 **Cause.** A change of speed brought a plan at once, however often it came.
 
-**Fix.** Beyond a burst of three, a peer's changes are acted on once a second (`client/speed_news.rs`). The others still enter the plans that are made
+**Fix.** Beyond a burst of three, a peer's changes are acted on once a second (`client/news_limit.rs`). The others still enter the plans that are made
 anyway.
 
 **Test.** `a_load_that_says_nothing_new_costs_a_client_little` and the test after it, in `crates/protocol/tests/strangers/holdups.rs`. They count

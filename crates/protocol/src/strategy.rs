@@ -12,6 +12,8 @@ pub struct Strategy {
     pub taps: bool,
     /// Standbys also go to peers that have no KV cache to spare, and only keep their inputs there.
     pub cold_copies: bool,
+    /// Peers tell clients of a neighbour that has fallen silent.
+    pub alarms: bool,
     /// Sessions migrate off slow peers and out of poor chains.
     pub migration: bool,
     /// Peers choose blocks so that their neighbourhood has whole chains.
@@ -30,6 +32,7 @@ impl Default for Strategy {
             standbys: true,
             taps: true,
             cold_copies: true,
+            alarms: true,
             migration: true,
             place_by_region: true,
             shard_size: 1024,

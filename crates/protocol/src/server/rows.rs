@@ -31,6 +31,9 @@ impl Server {
         }
         self.source_check = self.source_check.into_iter().chain(replica.source_check_at()).min();
         if replica.inputs.end() > before {
+            if from != replica.client {
+                self.alarms.on_rows(now, from);
+            }
             if before == 0 {
                 self.reputation.on_start(replica.owner());
             }

@@ -11,7 +11,7 @@ use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::limits::RISKY_PAUSE;
 use crate::time::to_ms;
-use crate::{PeerState, Role, Span, Time};
+use crate::{Advert, PeerState, Role, Span, Time};
 
 /// A session looks for standbys that are missing at most this often.
 const STANDBY_RETRY: Duration = Duration::from_secs(1);
@@ -178,7 +178,17 @@ impl Cover<'_> {
                 length - copy.progress(length).1,
             )
         });
-        its_ms > to_ms(RISKY_PAUSE).max(SPEEDS_DIFFER * usual_ms)
+        its_ms > to_ms(RISKY_PAUSE).max(SPEEDS_DIFFER * usual_ms) || self.is_slowed(copy)
+    }
+
+    /// Whether a copy's peer is far slower than the hop's, and than most holders. It may keep up with its standbys, and would still
+    /// take seconds over the first steps of a herd.
+    fn is_slowed(&self, copy: &Replica) -> bool {
+        let step_ms = |advert: &Advert| self.shared.cost_model.load(advert).cost.block_ms(1.0);
+        let is_far_faster = |other: &Advert| SPEEDS_DIFFER * step_ms(other) < step_ms(&copy.advert);
+        let holders = || self.shared.discovery.membership().holders(copy.span);
+        is_far_faster(&self.hop.advert)
+            && 2 * holders().filter(|it| is_far_faster(it)).count() > holders().count()
     }
 
     /// Whether each standby of a chain would keep up: it reads the route itself, or a standby that is warm.
@@ -237,6 +247,24 @@ mod tests {
         };
         let counts = [fast(2), holder(2, ALL)].map(|other| Rig::new([fast(1), other], &[1]).standbys().len());
         assert_eq!(counts, [0, 1]);
+    }
+
+    #[test]
+    fn a_warm_standby_is_replaced_once_its_peer_is_far_slower_than_most_holders() {
+        let peers = [[1.0, 3.0, 1.0], [1.0, 10.0, 1.0], [1.0, 10.0, 10.0]].map(|slowness| {
+            let adverts = (1..).zip([0, 1, 2, 2]).map(|(name, kind)| {
+                let mut advert = holder(name, ALL);
+                advert.load.cost.step_ms *= slowness[kind];
+                advert.load.cost.position_ms *= slowness[kind];
+                advert
+            });
+            let mut rig = Rig::new(adverts, &[1]);
+            rig.cover(&[2]);
+            rig.replica(2).on_token(LENGTH);
+            wanted(Time::ZERO, &mut rig.shared, &progress(), rig.pipeline.context()).0
+        });
+        let is_kept = peers.map(|wanted| wanted[0].1.as_ref().unwrap()[0].advert.contact.id == id(2));
+        assert_eq!(is_kept, [true, false, true]);
     }
 
     #[test]

@@ -235,6 +235,13 @@ impl Replica {
         })
     }
 
+    /// Whether it has shown that it sends the client no outputs to save.
+    pub fn sends_no_bulk(&self) -> bool {
+        self.exchange
+            .obeyed()
+            .is_some_and(|sent| sent.wiring.copy.is_none_or(|(_, is_background)| !is_background))
+    }
+
     /// Whether it was last told that it reserves no room.
     pub fn was_standby(&self) -> bool {
         self.exchange.last().is_some_and(|sent| sent.wiring.role == Role::Standby)
@@ -386,7 +393,7 @@ impl Replica {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
-            shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+            shared.slow_start.expect_copy(self.peer(), self.id.epoch, now + RENEWAL_PERIOD);
         }
     }
 

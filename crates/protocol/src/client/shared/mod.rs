@@ -12,11 +12,12 @@ use self::starvation::Starvation;
 use super::brake::Brake;
 use super::budget::Budget;
 use super::coverage::Coverage;
+use super::news_limit::NewsLimit;
 use super::prefix_cache::PrefixCache;
 use super::verify::Census;
 use crate::feed::OVERDUE_STEPS;
 use crate::health::{CostModel, EventLoopLag, FailureDetector, SlowStart, herd_size};
-use crate::limits::{ORIENTATION, PROBE_PERIOD, REPLY_SLACK, UNKNOWN_ROUND_TRIP};
+use crate::limits::{ORIENTATION, PROBE_PERIOD, RENEWAL_PERIOD, REPLY_SLACK, UNKNOWN_ROUND_TRIP};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::random::Streams;
@@ -63,6 +64,8 @@ pub(super) struct Shared {
     pub last_freeze: Time,
     /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
     pub health_changes: Vec<NodeId>,
+    /// One reporter's alarms have a peer asked about as often as renewals do anyway.
+    alarms: NewsLimit,
     starvation: Starvation,
     turns: DownlinkTurns,
     pub slow_start: SlowStart,
@@ -93,6 +96,7 @@ impl Shared {
             answers: None,
             last_freeze: Time::ZERO,
             health_changes: Vec::new(),
+            alarms: NewsLimit::new(RENEWAL_PERIOD),
             starvation: Starvation::default(),
             turns: DownlinkTurns::default(),
             slow_start: SlowStart::default(),
@@ -289,6 +293,7 @@ impl Shared {
         self.detector.expire(now);
         self.coverage.presences.expire(now);
         self.slow_start.expire(now);
+        self.alarms.expire(now);
         self.starvation.expire(now);
     }
 
@@ -306,7 +311,10 @@ impl Shared {
         let downlink_ms = downlink_share * self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
         let (downlink, uplink) =
             (from_ms(downlink_ms), from_ms(steps as f32 * two_rows(advert.link.up_mbit)));
-        let slow_start = self.slow_start.answer_round_trips(advert.contact.id) * self.round_trip(advert);
+        // The mean includes answers that have waited for a window, and would count that wait over again for each round trip.
+        let least = self.detector.least_round_trip(advert.contact.id).unwrap_or(Duration::MAX);
+        let slow_start =
+            self.slow_start.answer_round_trips(advert.contact.id) * self.round_trip(advert).min(least);
         // Only the downlink's figures are the client's own.
         (downlink.max(uplink) + slow_start).min(downlink + self.detector.stretched(LONGEST_ROWS_AHEAD))
     }
@@ -339,6 +347,19 @@ mod tests {
         let usual = shared.timeout(Time::ZERO, &advert);
         shared.slow_start.expect_bulk(id(1), at(1000));
         assert_eq!(shared.timeout(Time::ZERO, &advert), usual + 4 * shared.round_trip(&advert));
+    }
+
+    #[test]
+    fn answers_that_have_waited_for_a_window_do_not_lengthen_that_allowance() {
+        let mut shared = Shared::knowing([holder(1, ALL)]);
+        let advert = shared.advert(1);
+        for (asked, took) in [(0, 600), (1000, 200), (2000, 900)] {
+            shared.ping(at(asked), &advert);
+            shared.on_answer(at(asked + took), id(1), Some(at(asked)));
+        }
+        let usual = shared.timeout(at(3000), &advert);
+        shared.slow_start.expect_bulk(id(1), at(4000));
+        assert_eq!(shared.timeout(at(3000), &advert), usual + Duration::from_millis(4 * 200));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use super::Shared;
 use crate::client::coverage::{Query, View, probe_turn};
 use crate::limits::LINE_SURVEY_PERIOD;
 use crate::random::Mechanism;
-use crate::{Advert, Demand, Message, Span, Time};
+use crate::{Advert, Demand, Message, NodeId, Span, Time};
 
 /// How many silent holders a session that lacks some blocks probes at a time.
 const SILENT_PROBES: usize = 2;
@@ -21,6 +21,14 @@ impl Shared {
         if self.detector.take_ping(now, advert.contact.id) {
             self.ask(now, advert, Message::Ping { stamp: now.as_nanos(), advert: None });
         }
+    }
+
+    /// Whether to ask a peer that a `reporter` has found `silent`. A client that is short of CPU leaves that to its polls.
+    pub fn heeds_alarm(&mut self, now: Time, reporter: NodeId, silent: NodeId) -> bool {
+        !self.detector.is_suspect(silent)
+            && !self.lag.is_contended()
+            && self.budget.next_question(now, false).is_none()
+            && self.alarms.take(now, reporter)
     }
 
     /// Pings a peer that may be gone, as often as the failure detector allows.
