@@ -5,6 +5,7 @@ mod allowance;
 mod ambush;
 mod drafters;
 mod extremes;
+mod forgers;
 mod judge;
 mod liars;
 mod world;
@@ -17,6 +18,8 @@ use rayon::prelude::*;
 use relay_protocol::{Span, Strategy};
 
 use self::ambush::Ambushes;
+use self::forgers::Forgers;
+pub use self::forgers::Forgery;
 pub use self::judge::{Problem, Symptom, excused_waits, judge};
 use self::liars::SingleLies;
 use crate::history::History;
@@ -38,6 +41,8 @@ pub struct Options {
     pub ordinary: bool,
     /// In every seed, have all sessions verified, and add liars to the storm.
     pub liars: bool,
+    /// The same, and some peers also lie about this. Not with `where_possible`, as the history does not say who they were.
+    pub forge: Option<Forgery>,
     /// Have verified sessions go on where a block has no second holder, as they do by default in a public swarm.
     pub where_possible: bool,
     /// In every seed, have timers fire late: see [`sim::Options::late`].
@@ -108,7 +113,8 @@ impl Options {
         let settings: String =
             self.strategy.iter().map(|setting| format!(" --strategy '{setting}'")).collect();
         let redraw = if self.redraw == 0 { String::new() } else { format!(" --redraw {}", self.redraw) };
-        format!("relay lab fuzz --seeds {seed}{flags}{settings}{redraw}")
+        let forge = self.forge.map_or(String::new(), |it| format!(" --forge {}", it.name()));
+        format!("relay lab fuzz --seeds {seed}{flags}{forge}{settings}{redraw}")
     }
 }
 
@@ -158,7 +164,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
 pub fn world(seed: u64, options: &Options) -> Scenario {
     let key = Key(seed).child("fuzz", 0);
     let mut scenario = world::draw(seed, &mut key.child("world", 0).draws());
-    if options.liars || options.draws_mode(key, "liars") {
+    if options.liars || options.forge.is_some() || options.draws_mode(key, "liars") {
         liars::infiltrate(&mut scenario, &mut key.child("liars", 0).draws());
     }
     if !options.ordinary {
@@ -173,10 +179,12 @@ fn weather(scenario: &Scenario, sim_options: &sim::Options, key: Key, options: &
     let mut simulation = Simulation::new(scenario, sim_options).expect("the hashed model always opens");
     simulation.run_until(|simulation| simulation.seconds().is_some());
     let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws(), options);
+    let model = simulation.model().info().clone();
     // The history does not say whose a single lie was, so one in unverified blocks could not be excused.
-    simulation.set_tap(Some(match scenario.expect.verified && !options.where_possible {
-        true => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
-        false => Box::new(ambushes),
+    simulation.set_tap(Some(match options.forge {
+        _ if !scenario.expect.verified || options.where_possible => Box::new(ambushes),
+        Some(forgery) => Box::new(Forgers::draw(ambushes, forgery, model, key.child("forgers", 0))),
+        None => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
     }));
     simulation.run_for(scenario.warmup_s + scenario.measure_s);
 

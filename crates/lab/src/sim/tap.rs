@@ -15,6 +15,11 @@ pub trait Tap: Send {
         None
     }
 
+    /// May change a message before it is sent, and have another follow it to the same receiver.
+    fn forge(&mut self, _from: Node, _message: &mut Message) -> Option<Message> {
+        None
+    }
+
     /// Whether what one node sends to another is lost without a word.
     fn loses(&mut self, _from: Node, _to: Node) -> bool {
         false

@@ -236,3 +236,10 @@ fn with_nobody_to_decide_it_stalls_without_a_further_token_until_somebody_comes(
 fn no_liar_gets_a_token_past_a_few_hundred_random_storms() {
     storms::are_outlived(0..200, &fuzz::Options { liars: true, ..storms::ordinary() });
 }
+
+#[test]
+fn no_false_tap_copy_or_alarm_gets_a_token_past_random_storms() {
+    for forgery in [fuzz::Forgery::Taps, fuzz::Forgery::Copies, fuzz::Forgery::Alarms] {
+        storms::are_outlived(0..30, &fuzz::Options { forge: Some(forgery), ..storms::ordinary() });
+    }
+}

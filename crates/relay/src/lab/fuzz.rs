@@ -30,6 +30,9 @@ pub struct Args {
     /// In every seed, have all sessions verified, and add peers that lie [default: in a quarter]
     #[arg(long)]
     liars: bool,
+    /// As --liars, and some peers also lie about their `taps`, `copies` or `alarms`
+    #[arg(long, value_name = "WHAT", conflicts_with = "where_possible")]
+    forge: Option<fuzz::Forgery>,
     /// Have verified sessions go on where a block has no second holder, as in a public swarm
     #[arg(long)]
     where_possible: bool,
@@ -67,6 +70,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         seeds,
         ordinary,
         liars,
+        forge,
         where_possible,
         late,
         real_transport,
@@ -81,6 +85,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
     let options = Options {
         ordinary,
         liars,
+        forge,
         where_possible,
         late,
         real_transport,
