@@ -141,6 +141,8 @@ pub enum Event {
     Resumed,
     Done {
         digest: String,
+        #[serde(flatten)]
+        trips: Option<Trips>,
     },
     Error {
         code: Code,
@@ -157,6 +159,13 @@ pub enum Code {
     NoHolder,
     Unreachable,
     Failed,
+}
+
+/// What a session with drafts has taken: trips through the chain, and rows, those of wrong drafts too.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Trips {
+    pub trips: u32,
+    pub rows: u32,
 }
 
 impl Event {
