@@ -9,11 +9,11 @@ use relay_protocol::*;
 use crate::bench::*;
 use crate::swarm::*;
 
-const READER: NodeId = node(2);
+pub const READER: NodeId = node(2);
 const NEXT_SOURCE: NodeId = node(3);
 
 /// The rows of `text` from `start` on, of which the last so many are `drafts`.
-fn rows(text: &[u32], start: usize, drafts: u8) -> Rows {
+pub fn rows(text: &[u32], start: usize, drafts: u8) -> Rows {
     let hashes = text.iter().scan(chain(MODEL.info().id, 0, &[]), |hash, &token| {
         *hash = chain(*hash, 0, &[token as f32]);
         Some(*hash)
@@ -30,7 +30,7 @@ fn rows(text: &[u32], start: usize, drafts: u8) -> Rows {
 }
 
 /// A replica of a session that has one token, which its client copies and one other reads in this `class`.
-fn read_in(class: Class) -> (Bench, ReplicaSpec) {
+pub fn read_in(class: Class) -> (Bench, ReplicaSpec) {
     let mut bench = Bench::new();
     let spec = bench.spec(1000, REPAIR);
     let (demand, copy) = (Demand { length: 1, ..spec.demand }, Some(subscription(1, Class::Repair)));
