@@ -79,3 +79,45 @@ fn a_wrong_draft_that_the_ring_has_left_behind_does_not_keep_a_new_first_hop_fro
         assert_eq!(reopened, [0; 8], "drafted: {is_drafted}");
     }
 }
+
+/// What the user of a request without a limit is told beside tokens, on peers that have room for far fewer, and how many tokens come.
+fn fills_the_swarm(request: Request) -> (Vec<String>, u32) {
+    let spans = [Span::new(0, 4), Span::new(4, 8)];
+    let peers = (10..).zip(spans).map(|(number, span)| Bench::sized(node(number), span, 1.0, 256));
+    let mut swarm = Swarm::new(peers.collect());
+    swarm.latency = Duration::from_millis(20);
+    swarm.gossip(Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone())));
+    let right = Reference::new(MODEL.clone()).unwrap().run(&request.prompt, &request.sampling, 400);
+    let truth = [&request.prompt[..], &right.tokens].concat();
+    swarm.client.ask(swarm.now, request);
+    let (mut told, mut tokens) = (Vec::new(), 0);
+    loop {
+        while let Some(order) = swarm.client.poll_draft_order() {
+            let token = truth[order.from as usize + order.tokens.len()];
+            swarm.client.on_draft(swarm.now, order.session, Some(Draft { token, confidence: 0.99 }));
+        }
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { .. }) => tokens += 1,
+            Seen::Event(SessionEvent::Trip { .. }) | Seen::Nothing => {}
+            Seen::Event(event) => {
+                told.push(format!("{event:?}"));
+                if matches!(event, SessionEvent::Done(_) | SessionEvent::Failed(_)) {
+                    return (told, tokens);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_session_that_fills_the_swarm_ends_as_it_does_without_drafts() {
+    for (caller_chooses, prompt) in
+        [false, true].into_iter().flat_map(|it| (1..20).map(move |prompt| (it, prompt)))
+    {
+        let request = Request { caller_chooses, ..request(prompt as usize, MODEL.info().context - prompt) };
+        let [plain, drafted] =
+            [false, true].map(|is_drafted| fills_the_swarm(Request { is_drafted, ..request.clone() }));
+        assert_eq!((drafted.1, &drafted), (257 - prompt, &plain));
+    }
+}
