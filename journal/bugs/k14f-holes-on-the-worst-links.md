@@ -5,14 +5,30 @@
 **How it showed.** A hundred holders, 700 to 1,100 ms away, freeze together. On 30 seeds `no_holder` came late 8 times, before [K14d](k14d-a-hole-among-distant-holders.md) and after it.
 And in `thin-downlink.toml` with `real_transport` it came late 23 times on 15 seeds, where it was 316 before [K14b](k14b-hole-behind-a-full-downlink.md).
 
-**Cause.** Not traced. In the first world a holder is given two far round trips and half a second, and it is asked only 2 s into the wait.
+**Cause.** Behind the thin downlink, a client's sessions share one round of questions in 125 ms, which falls to whichever asks first. Only a round of a session that had waited 4.5 s stopped waiting for
+answers. Where tokens were seconds apart most rounds fell to younger waits, so the oldest went without its verdict for up to a second. That is mended.
 
-**Tried.** For the distant holders, an attempt raised false `no_holder` from 8 to 160 in one world. For the thin downlink, 7618fe88 judges each round of questions by the longest wait, and late notices fell from 38 to none on 30 seeds.
-It was undone with four other fixes, as [the gate failed with them](../audit.md#five-fixes-that-were-undone).
+Among distant holders, no hole is told before five far round trips have passed, which is what a proof takes: a dial and two answers. From a round trip of a second on, that is over 5 s.
 
-**Test.** `a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds` and `so_is_one_behind_a_thin_downlink_on_real_connections` in
-`crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Tried.** Once any session's notice is due, each round judges as that session's would (`Watch::longest_unproven`). Behind the thin downlink, late notices fell from 38 to none on 30 fresh seeds. That was [undone](../audit.md#five-fixes-that-were-undone) with four other fixes, and has been put back.
+
+For distant holders, the five round trips were cut to 4.5 s once a block's holders had all missed. That was not kept, as it trades late notices for false ones:
+
+| world | seeds | late | false |
+| --- | --- | --- | --- |
+| the test's | 60 | 19 to 0 | 0 |
+| 12 holders, all nodes 1 s apart, all holders freeze | 40 | 160 to 26 | 0 |
+| the same, but two are spared, with `real_transport` | 40 | 0 | 0 to 1 |
+| the same at 1.5 s | 40 | 0 | 8 to 160 |
+
+Beyond some distance a notice cannot be both true and in time. Other holders are asked 2 s into a wait, and one that must be dialed answers after three round trips. With round trips of a second that is at 5 s, and
+until then a live holder cannot be told from a dead one. Asking sooner would have each slow token dial holders. The session is told `repairing` meanwhile.
+
+**Test.** `a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
+`so_is_one_behind_a_thin_downlink_on_real_connections` in `crates/lab/tests/simulation/notices.rs`, and a unit test in `coverage/watch.rs`.
+
+**Attacked.** Not yet.
 
 **Cost.** None.
 
-**Known issue.** Where all holders are about a second away, or a client's downlink is far too thin for its sessions, `no_holder` can come later than 5 s after the last holder has gone.
+**Known issue.** Where all holders are a second or more away, `no_holder` comes only five round trips after the last holder has gone, which is later than 5 s.

@@ -287,6 +287,14 @@ fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
 }
 
 #[test]
+fn so_is_one_behind_a_thin_downlink_on_real_connections() {
+    let world = include_str!("worlds/thin-downlink.toml")
+        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
+    runs_of_seeds(&world, 1..201)
+        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+}
+
+#[test]
 fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
     let world = include_str!("worlds/queued-replays.toml");
     replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));

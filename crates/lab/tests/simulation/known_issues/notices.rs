@@ -33,16 +33,6 @@ fn a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds() {
         .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
 
-// Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
-#[test]
-#[should_panic(expected = "a hole was not called no_holder")]
-fn so_is_one_behind_a_thin_downlink_on_real_connections() {
-    let world = include_str!("../worlds/thin-downlink.toml")
-        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
-    super::runs_of_seeds(&world, 1..201)
-        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
-}
-
 // Known issue: journal/bugs/p9a3-a-verified-prompt-is-passed.md
 #[test]
 #[should_panic(expected = "a newcomer passed a starving session")]

@@ -101,6 +101,7 @@ impl Coverage {
     pub fn questions(&mut self, now: Time, view: View<'_>, query: Query) -> Questions {
         let (watch, answers) = self.watches.entry(query.blocks.end).or_default();
         watch.on_asked(now);
+        watch.on_wait(now, query.since);
         let is_due = watch.is_round_due(now, query.since);
         if (is_due || watch.is_close(now, query.since)) && self.presences.answers() > *answers {
             watch.on_whole(self.presences.whole_at(query.blocks).unwrap_or_default());
@@ -116,6 +117,10 @@ impl Coverage {
         if view.lag.is_busy() {
             self.hindered_at = Some(now);
         }
+        let latest = LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
+        // A round falls to whichever session asks first, and the others live with its verdict.
+        let longest = watch.longest_unproven(now);
+        let unproven_for = if longest >= latest { longest } else { unproven_for };
         let (witnesses, mut gaps) = view.witnesses(now, &self.presences, query.blocks);
         // While a reported hole lasts the other blocks do not matter, so waiting in it costs next to nothing.
         if let Some(hole) =
@@ -124,7 +129,6 @@ impl Coverage {
             gaps = vec![hole];
         }
         let in_a_hurry = unproven_for >= HOLE_NOTICE / 3 + view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
-        let latest = LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
         let unseen_for = |blocks| unproven_for.min(now - self.presences.unseen_since(blocks));
         let (adverts, mut holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
         let overdue = Vec::from_iter(gaps.iter().copied().filter(|&gap| unseen_for(gap) >= latest));
@@ -134,12 +138,8 @@ impl Coverage {
             self.hindered_at = Some(now);
         }
         let mut call = roll_call(&gaps, &holders, in_a_hurry);
-        // There is time for one more round of questions, but not for two.
-        let is_last_round = unproven_for >= HOLE_NOTICE / 2;
-        let (sample, overlooked) =
-            if is_last_round { view.last_round(&gaps, &holders) } else { Default::default() };
-        let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
-        call.ask.extend(more);
+        let (sample, overlooked) = view.last_round(&gaps, &holders, unproven_for);
+        call.also_ask(sample.iter().chain(&overlooked));
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
         // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
         // can only continue a hole that was elsewhere, so their holders first have a moment.
@@ -278,7 +278,16 @@ impl View<'_> {
     }
 
     /// The [`sample`] and the [`overlooked`] holders. Among distant peers there is not even time to wait for a first miss.
-    fn last_round(&self, gaps: &[Span], holders: &[Holder]) -> (Vec<usize>, Vec<usize>) {
+    fn last_round(
+        &self,
+        gaps: &[Span],
+        holders: &[Holder],
+        unproven_for: Duration,
+    ) -> (Vec<usize>, Vec<usize>) {
+        // Until then there is time for two more rounds of questions.
+        if unproven_for < HOLE_NOTICE / 2 {
+            return Default::default();
+        }
         let is_far = 2 * self.usual_answer() > LATEST_NOTICE - HOLE_NOTICE / 2;
         let feared = Vec::from_iter(holders.iter().map(|&it| match it.answer {
             Answer::Awaited if is_far => Holder { answer: Answer::Missed, ..it },

@@ -55,6 +55,14 @@ pub(super) struct RollCall {
     pub deserted: Vec<Span>,
 }
 
+impl RollCall {
+    /// Adds those of some `holders` that are not to be asked already.
+    pub fn also_ask<'a>(&mut self, holders: impl Iterator<Item = &'a usize>) {
+        let more = Vec::from_iter(holders.filter(|it| !self.ask.contains(it)));
+        self.ask.extend(more);
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Tally {
     likely: usize,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{HOLE_NOTICE, ROLL_CALL_PERIOD, WHOLE_FOR};
+use crate::limits::{HOLE_NOTICE, NOTICE_PERIOD, ROLL_CALL_PERIOD, WHOLE_FOR};
 use crate::{Span, Time};
 
 #[derive(Default)]
@@ -12,6 +12,8 @@ pub(super) struct Watch {
     /// Since when sessions have been asking without a break, and when one last did. Nothing could be proved while none
     /// asked, or while the client was frozen.
     asked: (Time, Time),
+    /// When the longest wait began of the sessions that are asking, and when that one last asked.
+    oldest: (Time, Time),
     last_round: Time,
     /// The blocks for which nobody was last seen to answer.
     lacking: Option<Span>,
@@ -35,6 +37,13 @@ impl Watch {
         self.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
     }
 
+    /// Notes a wait that has lasted `since` then. One that has missed its turn to ask has ended.
+    pub fn on_wait(&mut self, now: Time, since: Time) {
+        if since <= self.oldest.0 || now - self.oldest.1 > NOTICE_PERIOD + ROLL_CALL_PERIOD {
+            self.oldest = (since, now);
+        }
+    }
+
     pub fn on_whole(&mut self, at: Time) {
         self.whole_at = self.whole_at.max(at);
     }
@@ -42,6 +51,11 @@ impl Watch {
     /// For how long a session that has waited `since` then has seen no sign of a whole swarm.
     pub fn unproven_for(&self, now: Time, since: Time) -> Duration {
         now - since.max(self.whole_at).max(self.asked.0)
+    }
+
+    /// The same for the session that has waited longest.
+    pub fn longest_unproven(&self, now: Time) -> Duration {
+        self.unproven_for(now, self.oldest.0)
     }
 
     pub fn is_round_due(&self, now: Time, since: Time) -> bool {
@@ -140,6 +154,17 @@ mod tests {
         assert_eq!(watch.unproven_for(at(3000), at(0)), Duration::from_millis(2500));
         watch.on_asked(at(9000));
         assert_eq!(watch.unproven_for(at(9000), at(0)), WHOLE_FOR);
+    }
+
+    #[test]
+    fn the_longest_wait_counts_only_while_its_session_asks() {
+        let mut watch = Watch::default();
+        let longest_ms = [(1000, 0), (1200, 200), (1250, 0), (1450, 200), (1700, 200)].map(|(ms, since)| {
+            watch.on_asked(at(ms));
+            watch.on_wait(at(ms), at(since));
+            watch.longest_unproven(at(ms)).as_millis()
+        });
+        assert_eq!(longest_ms, [1000, 1200, 1250, 1450, 1500]);
     }
 
     #[test]

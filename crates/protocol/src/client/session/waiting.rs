@@ -12,7 +12,7 @@ use crate::client::progress::WaitReason;
 use crate::client::shared::Shared;
 use crate::limits::{
     ADMISSION_PATIENCE, BUSY_RETRY, FAILURE_IN_FLIGHT, HOLE_NOTICE, LATEST_REFUSAL, LONGEST_LAG_SLACK,
-    LONGEST_REST, NEWCOMER_PATIENCE, NOTICE_AFTER, WHOLE_FOR,
+    LONGEST_REST, NEWCOMER_PATIENCE, NOTICE_AFTER, NOTICE_PERIOD, WHOLE_FOR,
 };
 use crate::time::from_ms;
 use crate::{GenerateError, SessionEvent, Span, Stall, Starving, Time};
@@ -21,8 +21,6 @@ use crate::{GenerateError, SessionEvent, Span, Stall, Starving, Time};
 const LAST_CHANCE: Duration = Duration::from_secs(2);
 /// However short a request's stall time-out is, a chain that has been neither lost nor refused has this long to show progress.
 const SHORTEST_STANDSTILL: Duration = Duration::from_secs(30);
-/// A waiting session looks this often whether its user should be told something new.
-const NOTICE_PERIOD: Duration = Duration::from_millis(250);
 /// A newcomer that has been refused as full waits this long for holders that it has yet to try. That is time to probe a silent one
 /// twice, or to take one from the other side.
 const UNTRIED_HOLDER_PATIENCE: Duration = Duration::from_secs(5);
