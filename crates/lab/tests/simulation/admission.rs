@@ -7,6 +7,7 @@ use relay_lab::sim::{Options, Simulation};
 use relay_lab::world::Session;
 
 use crate::known_issues::{Run, runs, runs_of_seeds};
+use crate::story::Story;
 
 #[test]
 fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
@@ -122,6 +123,21 @@ fn clients_that_are_long_gone_do_not_delay_first_tokens() {
             assert!(first_ms < 700, "an idle peer held a newcomer back for {first_ms} ms");
         }
     }
+}
+
+#[test]
+fn nor_does_a_chain_of_peers_that_have_started_again_under_other_names() {
+    let restart = |nth| {
+        format!(
+            "{{ at_s = {}, do = 'restart', who = {{ class = 'peer{nth}' }}, for_s = 1, wipe = true }}",
+            5 * nth
+        )
+    };
+    let restarts = [0, 1, 2].map(restart).join(", ");
+    let events = format!("events=[{restarts}, {{ at_s = 45, do = 'surge', sessions = 1, for_s = 0 }}]");
+    let session = Story::with(&[[0, 3], [3, 6], [6, 8]].repeat(2), &[&events]).ends_well();
+    let first_ms = session.tokens[0].ms - session.asked_ms;
+    assert!(first_ms < 700, "an idle swarm held a newcomer back for {first_ms} ms");
 }
 
 #[test]

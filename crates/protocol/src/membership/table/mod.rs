@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::rumours::Rumours;
 use super::coordinates::Locator;
@@ -193,6 +193,11 @@ impl Membership {
             holes(Span::new(0, self.blocks), group.iter().map(|(_, it)| it.span)).is_empty()
         };
         let group = groups.filter(is_whole).max_by_key(|group| (group.len(), group[0].0))?;
+        // A peer that has started again under another name shows that its machine was not cut off.
+        let place = |advert: &Advert| (advert.span, advert.contact.address.machine());
+        let taken = FxHashSet::from_iter(self.live().map(|it| place(it)));
+        let group = Vec::from_iter(group.iter().copied().filter(|(_, it)| !taken.contains(&place(it))));
+        let group = Some(&group[..]).filter(is_whole)?;
         Some(CutOffChain {
             peers: group.len(),
             since: group[0].0,
