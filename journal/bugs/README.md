@@ -37,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 314
+## Fixed: 316
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -46,6 +46,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
+- [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
 - [C3, K4. A last hop could withhold its outputs for good](c3-k4-withheld-outputs.md)
@@ -339,6 +340,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13e. A crowd that came in person once was passed on for minutes](s13e-a-crowd-that-calls-once.md)
 - [S13f. A crowd on one machine could have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
 - [S13g. A crowd that was gossiped about and then called once was passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
+- [S13i. A crowd at made-up addresses held a repair up for three dials](s13i-a-repair-waits-out-three-dials.md)
 - [Statuses that crossed a later spec held a migration up, or brought a needless bridge](scale-stale-statuses.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)

@@ -16,6 +16,8 @@ use crate::{Advert, NodeId, SourceIp, Span, Time};
 
 /// So many tries at one machine are not held against it. It may run a peer for each of its GPUs, or be a relay.
 const FREE_TRIES: usize = 2;
+/// So many silent tries show no crowd. Each costs a dial's time-out of up to 4 s, so a repair has time for only one more.
+const FREE_SILENT_TRIES: usize = 1;
 /// After one more, the machine rests for this long if there is any other. Each further try doubles that.
 const FIRST_REST: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 4;
@@ -69,7 +71,7 @@ impl Tries {
         let of_crowd = tries.iter().filter(|it| is_silent(it) || by_machine && is_of_many(it));
         let mut of_crowd: Vec<_> = of_crowd.map(|it| it.0).collect();
         let unheard = membership.holders(blocks).filter(|it| membership.heard_at(it.contact.id).is_none());
-        if of_crowd.len() <= FREE_TRIES || unheard.count() < UNHEARD_CROWD {
+        if of_crowd.len() <= FREE_SILENT_TRIES || unheard.count() < UNHEARD_CROWD {
             of_crowd.clear();
         }
         let tries = if by_machine { tries } else { Vec::new() };
@@ -125,16 +127,18 @@ impl Blame<'_> {
         let counts = |&&(it, from): &&Heard| {
             is_same_address(from, source) || it.machine == machine && (source.is_none() || from == source)
         };
-        self.rest_after(self.tries.iter().filter(counts).map(|it| it.0), advert.span).or_else(|| {
-            let of_crowd = self.of_crowd.iter().copied().filter(|_| source.is_none());
-            self.rest_after(of_crowd, advert.span).map(|_| self.now)
-        })
+        self.rest_after(self.tries.iter().filter(counts).map(|it| it.0), FREE_TRIES, advert.span).or_else(
+            || {
+                let of_crowd = self.of_crowd.iter().copied().filter(|_| source.is_none());
+                self.rest_after(of_crowd, FREE_SILENT_TRIES, advert.span).map(|_| self.now)
+            },
+        )
     }
 
-    /// The end of the rest that some `tries` earn a holder of `span`, if that is still to come.
-    fn rest_after<'a>(&self, tries: impl Iterator<Item = &'a Try>, span: Span) -> Option<Time> {
+    /// The end of the rest that some `tries` earn a holder of `span`, beyond those that are `free`, if that is still to come.
+    fn rest_after<'a>(&self, tries: impl Iterator<Item = &'a Try>, free: usize, span: Span) -> Option<Time> {
         let (nth, last) = tries.filter(|it| it.span.overlaps(span)).enumerate().last()?;
-        let doublings = nth.checked_sub(FREE_TRIES)? as u32;
+        let doublings = nth.checked_sub(free)? as u32;
         // One part of a crowd would otherwise keep the session busy until the other has rested.
         let since = self.of_crowd.last().map_or(last.at, |it| it.at.max(last.at));
         Some(since + FIRST_REST * 2_u32.pow(doublings.min(MOST_DOUBLINGS))).filter(|&end| self.now < end)
