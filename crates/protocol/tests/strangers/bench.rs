@@ -8,6 +8,8 @@ use relay_model::{Model, ModelSpec};
 use relay_protocol::*;
 
 pub const CACHE: u32 = 8192;
+/// The step of a peer that no noise in prices can put ahead of a fast one.
+pub const SURELY_SLOWER_MS: f32 = 50.0;
 pub const BLOCKS: Span = Span::new(0, 4);
 pub const PEER: NodeId = node(0);
 
@@ -243,7 +245,8 @@ pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
         position_bytes: 16384,
         head_blocks: MODEL.head_blocks(),
         strategy: Strategy::default(),
-        seed: id.short(),
+        // `REDRAW=N` gives every node other draws. No test's verdict should depend on that.
+        seed: id.short() ^ std::env::var("REDRAW").map_or(0, |it| it.parse().expect("REDRAW is a number")),
     }
 }
 

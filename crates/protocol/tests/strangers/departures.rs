@@ -1,5 +1,6 @@
 //! A peer that has left a session's route cannot change a token, whatever it sends afterwards or has planted before.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use relay_model::Reference;
@@ -107,8 +108,12 @@ fn outlives_last_words(world: World, error: f32, mut is_lost: impl FnMut(&Envelo
     let mut swarm = Swarm::new(peers);
     swarm.latency = Duration::from_millis(20);
     let adverts = Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone()));
-    let is_known = |id| world.has_standbys || id == LIAR || id == swarm.peers[0].id();
-    swarm.gossip(Vec::from_iter(adverts.iter().filter(|it| is_known(it.contact.id)).cloned()));
+    // Prices carry noise, so until the first route the liar is the only known holder of its blocks.
+    let is_known = |it: &&Arc<Advert>| match it.contact.id {
+        id if id == LIAR || id == swarm.peers[0].id() => true,
+        _ => world.has_standbys && it.span != world.span,
+    };
+    swarm.gossip(Vec::from_iter(adverts.iter().filter(is_known).cloned()));
     let request = Request { caller_chooses: !world.has_ring, ..request(PROMPT, TOKENS) };
     swarm.client.ask(swarm.now, request.clone());
     let right = Reference::new(MODEL.clone()).unwrap().run(&request.prompt, &request.sampling, TOKENS);
@@ -127,6 +132,9 @@ fn outlives_last_words(world: World, error: f32, mut is_lost: impl FnMut(&Envelo
                 swarm.deliver(envelope)
             }
             Seen::Event(SessionEvent::Route(hops)) => {
+                if route.is_empty() && world.has_standbys {
+                    swarm.gossip(adverts.clone());
+                }
                 route = hops.into_iter().map(|hop| hop.0).collect();
                 if !route.contains(&LIAR) && !std::mem::replace(&mut has_spoken, true) {
                     ledger

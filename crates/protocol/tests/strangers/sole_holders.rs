@@ -49,8 +49,12 @@ pub fn honest(spans: &[Span]) -> Swarm {
 }
 
 fn sized(peers: &[(Span, u32)]) -> Swarm {
+    stepping(peers, 5.0)
+}
+
+fn stepping(peers: &[(Span, u32)], step_ms: f32) -> Swarm {
     let peers =
-        (10..).zip(peers).map(|(number, &(span, cache))| Bench::sized(node(number), span, 5.0, cache));
+        (10..).zip(peers).map(|(number, &(span, cache))| Bench::sized(node(number), span, step_ms, cache));
     let mut swarm = Swarm::new(peers.collect());
     swarm.latency = Duration::from_millis(10);
     swarm.dht = Some(swarm.peers.iter().map(|bench| bench.peer.advert().clone()).collect());
@@ -150,7 +154,10 @@ fn a_liar_in_the_other_blocks_changes_neither_tokens_nor_activations() {
         (&[ALL, FRONT, Span::new(6, 8)], Span::new(6, 8), middle),
     ] {
         for request in [by_default(), Request::tap(vec![1; 40], 8).verifying(Verify::WherePossible)] {
-            let answer = ask(&mut with_liar(spans, liars), request, &[FORGES]);
+            let mut swarm =
+                stepping(&Vec::from_iter(spans.iter().map(|&span| (span, CACHE))), SURELY_SLOWER_MS);
+            join(&mut swarm, LIAR, liars);
+            let answer = ask(&mut swarm, request, &[FORGES]);
             answer.is_right_but_for(&[sole]);
             assert!(answer.replicas.values().any(|it| it.0 == LIAR), "the liar had no chance");
         }

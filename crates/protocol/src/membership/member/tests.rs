@@ -39,18 +39,24 @@ fn everyone_hears_of_a_failure_and_of_a_newcomer_within_seconds() {
 
 #[test]
 fn a_large_change_of_load_spreads_soon_and_constant_small_ones_cost_next_to_nothing() {
-    let (mut swarm, peers) = settled(Strategy::default(), 100, 1);
     let set_free = |swarm: &mut Swarm, node, free| {
         swarm
             .with_member(node, |member, now| member.update(now, |advert| advert.load.spare_positions = free));
     };
-    let before = swarm.bytes_sent;
-    for second in 0..60 {
-        peers.iter().for_each(|&node| set_free(&mut swarm, node, second % 3 * 10));
-        swarm.run_for(1.0);
-    }
-    let bytes_per_s = (swarm.bytes_sent - before) / 60 / peers.len() as u64;
-    assert!(bytes_per_s < 1000, "each peer sends {bytes_per_s} bytes a second");
+    let [(_, _, steady), (mut swarm, peers, bytes_per_s)] = [0, 10].map(|change| {
+        let (mut swarm, peers) = settled(Strategy::default(), 100, 1);
+        // From empty to full is a large change, which is not to be counted.
+        peers.iter().for_each(|&node| set_free(&mut swarm, node, 0));
+        swarm.run_for(40.0);
+        let before = swarm.bytes_sent;
+        for second in 0..60 {
+            peers.iter().for_each(|&node| set_free(&mut swarm, node, second % 3 * change));
+            swarm.run_for(1.0);
+        }
+        let bytes_per_s = (swarm.bytes_sent - before) / 60 / peers.len() as u64;
+        (swarm, peers, bytes_per_s)
+    });
+    assert!(bytes_per_s < 650.min(steady + 20), "each peer sends {bytes_per_s} bytes a second, for {steady}");
 
     set_free(&mut swarm, peers[0], 700);
     let knows = |swarm: &Swarm, node| {
