@@ -9,6 +9,7 @@ use relay_model::Sampling;
 use relay_net::{About, NetError, SwarmKey};
 use relay_protocol::Request;
 
+use crate::draft_flag::DraftFlag;
 use crate::verify_flags::VerifyFlags;
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
@@ -36,7 +37,7 @@ pub fn cache_dir() -> PathBuf {
 /// What a peer offers beside its blocks.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Capacity {
-    /// Positions of KV cache to offer, in each block [default: what memory allows, up to 65536]
+    /// Positions of KV cache to offer, in each block [default: what memory allows, up to 65536 or the model's context]
     #[arg(long, env = "RELAY_CACHE_POSITIONS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub cache_positions: Option<u32>,
@@ -68,6 +69,8 @@ pub struct Generation {
     top_p: Option<f32>,
     #[command(flatten)]
     pub verify: VerifyFlags,
+    #[command(flatten)]
+    pub draft: DraftFlag,
     /// Give up after waiting this long with no progress, for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
     stall_timeout: Duration,

@@ -10,6 +10,7 @@ use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
+use crate::stderr;
 use crate::swarm::Invitation;
 
 /// Where a command reports.
@@ -140,6 +141,8 @@ pub enum Event {
     Resumed,
     Done {
         digest: String,
+        #[serde(flatten)]
+        trips: Option<Trips>,
     },
     Error {
         code: Code,
@@ -156,6 +159,13 @@ pub enum Code {
     NoHolder,
     Unreachable,
     Failed,
+}
+
+/// What a session with drafts has taken: trips through the chain, and rows, those of wrong drafts too.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Trips {
+    pub trips: u32,
+    pub rows: u32,
 }
 
 impl Event {
@@ -177,7 +187,7 @@ impl Output {
 
     /// Tells of something that the user should fix, even under `--quiet`.
     pub fn warn(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "warning: {}", harmless(text));
+        stderr::line(format_args!("warning: {}", harmless(text)));
     }
 
     /// Shows a model's thoughts as they come. They are no part of the result, so they go to stderr.
@@ -190,7 +200,7 @@ impl Output {
     /// Tells of progress. That nobody listens is no reason to stop.
     pub fn note(self, text: impl Display) {
         if !self.quiet {
-            let _ = writeln!(io::stderr(), "{text}");
+            stderr::line(text);
         }
     }
 }

@@ -1,6 +1,5 @@
 //! How a model writes tool calls. [`probe`](super::probe) learns it from the model's template.
 
-use super::json::Json;
 use super::message::CallShape;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
@@ -9,6 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CallFormat {
     pub open: String,
+    /// Whether each name is followed by a colon and the call's number, as Kimi's are.
+    pub is_numbered: bool,
     pub middle: String,
     /// `None` if the arguments are a JSON object.
     pub tags: Option<ArgumentTags>,
@@ -46,6 +47,7 @@ impl CallFormat {
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         CallFormat {
             open: open.into(),
+            is_numbered: false,
             middle: "\", \"arguments\": ".into(),
             tags: None,
             between: Some(format!("{close}\n{open}")),
@@ -128,7 +130,7 @@ impl CallFormat {
         if messages.first().is_none_or(|first| !matches!(first.role.as_str(), "system" | "developer")) {
             messages.insert(0, ChatMessage::new("system", ""));
         }
-        let list: String = tools.iter().map(|tool| Json::from(tool.to_json()).spaced() + "\n").collect();
+        let list: String = tools.iter().map(|tool| tool.definition() + "\n").collect();
         let arguments = match &self.tags {
             None => "{\"ARGUMENT\": VALUE}".into(),
             Some(tags) => [&tags.open, "ARGUMENT", &tags.before_string, "VALUE", &tags.close].concat(),
@@ -143,7 +145,8 @@ impl CallFormat {
     }
 
     pub(super) fn write(&self, name: &str, arguments: &str) -> String {
-        [&self.open, name, &self.middle, arguments, &self.close].concat()
+        let number = if self.is_numbered { ":0" } else { "" };
+        [self.open.as_str(), name, number, &self.middle, arguments, &self.close].concat()
     }
 }
 

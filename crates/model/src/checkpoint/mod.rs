@@ -14,11 +14,16 @@ mod hugging_face_text;
 mod import;
 mod location;
 mod manifest;
+mod merges;
+mod multimodal;
 mod names;
 mod origin;
 mod outline;
 mod pre_tokenizers;
+mod quantisation;
+mod rate_limit;
 mod store;
+mod tiktoken;
 mod web;
 mod weights;
 

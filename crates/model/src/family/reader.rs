@@ -24,6 +24,15 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("q_lora_rank", "attention.q_lora_rank"),
     ("kv_lora_rank", "attention.kv_lora_rank"),
     ("qk_rope_head_dim", "rope.dimension_count"),
+    ("index_n_heads", "attention.indexer.head_count"),
+    ("index_head_dim", "attention.indexer.key_length"),
+    ("index_topk", "attention.indexer.top_k"),
+    ("indexer_types", "attention.indexer.types"),
+    ("linear_num_key_heads", "ssm.group_count"),
+    ("linear_num_value_heads", "ssm.time_step_rank"),
+    ("linear_key_head_dim", "ssm.state_size"),
+    ("linear_conv_kernel_dim", "ssm.conv_kernel"),
+    ("shared_expert_intermediate_size", "expert_shared_feed_forward_length"),
     ("num_local_experts", "expert_count"),
     ("num_experts_per_tok", "expert_used_count"),
     ("moe_intermediate_size", "expert_feed_forward_length"),
@@ -40,6 +49,7 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("rope.original_max_position_embeddings", "rope.scaling.original_context_length"),
     ("rope.beta_fast", "rope.scaling.yarn_beta_fast"),
     ("rope.beta_slow", "rope.scaling.yarn_beta_slow"),
+    ("rope.mrope_section", "rope.dimension_sections"),
     ("rope.truncate", "rope.scaling.yarn_truncate"),
 ];
 

@@ -1,5 +1,7 @@
 //! Each setting that changes the arithmetic is obeyed, or refused by its name.
 
+mod published;
+
 use super::{Dialect, Family, Reader, Settings};
 use crate::decoder::{Config, FeedForwardConfig, RouterConfig, Scoring};
 use serde_json::{Value, json};
@@ -12,7 +14,7 @@ fn config(dialect: Dialect, architecture: &str, json: &Value) -> Result<Config, 
         vocabulary: if json["deepseek2.expert_count"] == 384 { 163_840 } else { 129_280 },
         tied_head: false,
         rope_divisors: None,
-        tensor_exists: &|_, name| name != "attn_kv_b.weight",
+        tensor_exists: &|_, name| !["attn_kv_b.weight", "ffn_gate_up_exps.weight"].contains(&name),
     };
     Family::named(dialect, architecture)?.config(&settings)
 }
@@ -125,6 +127,13 @@ fn a_field_that_is_not_obeyed_is_refused_and_a_note_is_not() {
         ("llama-3", "rope_theta", json!(77)),
         ("qwen3", "layer_types", json!(["full_attention", "chunked_attention"])),
         ("qwen3-moe", "layer_types", json!(["full_attention", "sliding_attention"])),
+        ("qwen3-moe", "qkv_bias", json!(true)),
+        ("qwen3-moe", "use_qk_norm", json!(false)),
+        ("minimax-m2", "qk_norm_type", json!("per_head")),
+        ("minimax-m2", "attn_type_list", json!([1, 0])),
+        ("minimax-m2", "use_routing_bias", json!(false)),
+        ("minimax-m2", "shared_intermediate_size", json!(32)),
+        ("minimax-m2", "rotary_dim", json!(16)),
         ("deepseek-v3", "scoring_func", json!("softmax")),
         ("deepseek-v3", "topk_method", json!("greedy")),
     ] {
@@ -199,6 +208,20 @@ fn only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name() {
     ] {
         assert!(folder("llama-3", setting.clone()).is_err(), "{setting}");
     }
+}
+
+#[test]
+fn a_gguf_file_of_glm_5_must_give_each_block_its_own_indexer() {
+    let keys = json!({
+        "attention.kv_lora_rank": 32, "attention.q_lora_rank": 32, "attention.key_length_mla": 40, "attention.value_length_mla": 16,
+        "rope.dimension_count": 8, "leading_dense_block_count": 1, "expert_feed_forward_length": 32, "expert_count": 4,
+        "expert_used_count": 2, "expert_group_count": 1, "expert_gating_func": 2,
+        "attention.indexer.head_count": 4, "attention.indexer.key_length": 16, "attention.indexer.top_k": 8,
+    });
+    let with = |more| gguf("glm-dsa", &[keys.clone(), more]);
+    with(json!({"context_length": 1 << 20, "attention.indexer.types": [true, true]})).unwrap();
+    assert_names(with(json!({"attention.indexer.types": [true, false]})), "indexer.types");
+    assert_names(with(json!({"context_length": 1 << 20})), "context_length");
 }
 
 #[test]
