@@ -49,12 +49,8 @@ pub fn honest(spans: &[Span]) -> Swarm {
 }
 
 fn sized(peers: &[(Span, u32)]) -> Swarm {
-    stepping(peers, 5.0)
-}
-
-fn stepping(peers: &[(Span, u32)], step_ms: f32) -> Swarm {
     let peers =
-        (10..).zip(peers).map(|(number, &(span, cache))| Bench::sized(node(number), span, step_ms, cache));
+        (10..).zip(peers).map(|(number, &(span, cache))| Bench::sized(node(number), span, 5.0, cache));
     let mut swarm = Swarm::new(peers.collect());
     swarm.latency = Duration::from_millis(10);
     swarm.dht = Some(swarm.peers.iter().map(|bench| bench.peer.advert().clone()).collect());
@@ -148,16 +144,20 @@ fn a_session_that_must_always_be_verified_never_falls_back() {
 fn a_liar_in_the_other_blocks_changes_neither_tokens_nor_activations() {
     let middle = Span::new(4, 6);
     for (spans, liars, sole) in [
-        (&[FRONT, FRONT, BACK][..], FRONT, BACK),
-        (&[FRONT, BACK, BACK], BACK, FRONT),
-        (&[ALL, FRONT], FRONT, BACK),
-        (&[ALL, FRONT, Span::new(6, 8)], Span::new(6, 8), middle),
+        (&[FRONT, BACK][..], FRONT, BACK),
+        (&[FRONT, BACK], BACK, FRONT),
+        (&[ALL], FRONT, BACK),
+        (&[ALL, FRONT], Span::new(6, 8), middle),
     ] {
         for request in [by_default(), Request::tap(vec![1; 40], 8).verifying(Verify::WherePossible)] {
-            let mut swarm =
-                stepping(&Vec::from_iter(spans.iter().map(|&span| (span, CACHE))), SURELY_SLOWER_MS);
-            join(&mut swarm, LIAR, liars);
-            let answer = ask(&mut swarm, request, &[FORGES]);
+            // A third holder of the liar's blocks comes only once the liar has been chosen, since it might be drawn in its place.
+            let mut third = Some(node(20));
+            let answer = ask_while(&mut with_liar(spans, liars), request, &[FORGES], |swarm, _, envelope| {
+                if let Some(id) = third.take_if(|_| envelope.to == LIAR && envelope.opening().is_some()) {
+                    join(swarm, id, liars);
+                }
+                true
+            });
             answer.is_right_but_for(&[sole]);
             assert!(answer.replicas.values().any(|it| it.0 == LIAR), "the liar had no chance");
         }
