@@ -22,6 +22,8 @@ pub(crate) struct Feed {
     pub class: Class,
     /// Whether the reader is sent drafts, when it is waited for. Nothing that is kept for later holds any.
     pub takes_drafts: bool,
+    /// It has sent nothing since it was started. Its reader may know the drafts to be wrong, and drop any message that has one.
+    is_new: bool,
     mbit: f32,
     /// When the reader's rate limit lets more bulk go.
     pub rested: Time,
@@ -33,7 +35,16 @@ impl Feed {
     pub fn new(subscription: Subscription) -> Feed {
         let Subscription { serial, from, class, mbit } = subscription;
         let class = class.max(Class::Repair);
-        Feed { serial, next: from, class, takes_drafts: true, mbit, rested: Time::ZERO, most_rows: u32::MAX }
+        Feed {
+            serial,
+            next: from,
+            class,
+            takes_drafts: true,
+            is_new: true,
+            mbit,
+            rested: Time::ZERO,
+            most_rows: u32::MAX,
+        }
     }
 
     /// Makes its messages start small and grow as TCP's congestion window does, so that one arrives in every round trip.
@@ -44,8 +55,9 @@ impl Feed {
     /// Follows a repeated subscription, which restarts the stream only if its serial is new.
     pub fn renew(&mut self, subscription: Subscription) {
         let next = if subscription.serial == self.serial { self.next } else { subscription.from };
+        let is_new = self.is_new || subscription.serial != self.serial;
         let Feed { rested, most_rows, takes_drafts, .. } = *self;
-        *self = Feed { next, rested, most_rows, takes_drafts, ..Feed::new(subscription) };
+        *self = Feed { next, rested, most_rows, takes_drafts, is_new, ..Feed::new(subscription) };
     }
 
     /// The log's drafts have been replaced from `position` on.
@@ -112,6 +124,8 @@ impl Feed {
 
     fn take(&mut self, log: &ActivationLog, count: u32) -> Rows {
         let start = self.next.max(log.base());
+        let is_committed_alone = std::mem::take(&mut self.is_new) && start < log.end();
+        let count = if is_committed_alone { count.min(log.end() - start) } else { count };
         self.next = start + count;
         log.rows(start, count)
     }
@@ -132,6 +146,17 @@ mod tests {
         assert!(feed.take_step(&log).is_none());
         feed.renew(Subscription { serial: 2, ..EAGER });
         assert!(feed.take_step(&log).is_some());
+    }
+
+    #[test]
+    fn the_committed_rows_of_a_stream_that_starts_anew_go_without_its_drafts() {
+        let (log, mut feed) = (crate::activation_log::tests::drafted(&[1, 2], &[3, 4]), Feed::new(EAGER));
+        for serial in [1, 2] {
+            feed.renew(Subscription { serial, ..EAGER });
+            let sent =
+                Vec::from_iter(std::iter::from_fn(|| feed.take_step(&log)).map(|it| (it.end(), it.drafts)));
+            assert_eq!(sent, [(2, 0), (4, 2)]);
+        }
     }
 
     #[test]

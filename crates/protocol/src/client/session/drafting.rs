@@ -8,17 +8,15 @@ use crate::drafts::Credit;
 use crate::time::to_ms;
 use crate::{Draft, MOST_DRAFTS, Request, SessionEvent, Time};
 
-pub(crate) fn knob(name: &'static str, default: f32) -> f32 {
-    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("KNOBS").unwrap_or_default();
-        text.split(',')
-            .filter_map(|it| it.split_once('='))
-            .map(|(k, v)| (k.to_owned(), v.parse().unwrap()))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
-
+/// No draft is sent that has less chance than this, however idle its peers are.
+const LEAST_CHANCE: f32 = 0.12;
+/// The drafter goes on while all its guesses so far have this chance. Those that are too dear to send may yet prove right.
+const LEAST_CHANCE_TO_GO_ON: f32 = 0.2;
+/// A right draft is a row that would have been sent anyway. But it is sent sooner, so it pays this share of the price.
+const PRICE_OF_HASTE: f32 = 0.1;
+/// It is the slowest sessions that count. Each bids its tokens' time, relative to the others', to this power, and within this range.
+const BID_POWER: i32 = 16;
+const BIDS: std::ops::RangeInclusive<f32> = 1.0 / 16.0..=64.0;
 /// A young session is taken to have had so many tokens already, at the pace of the others.
 const PRIOR_TOKENS: f32 = 100.0;
 
@@ -71,12 +69,10 @@ impl Drafting {
     /// Sets its bid, and returns how many tokens it gets in the time of a trip. Without bids, easy texts would take all the room.
     pub fn review(&mut self, now: Time, shared: &Shared, stream: &Stream) -> f32 {
         let (trip_ms, typical_ms) = (stream.pace.mean_ms(), shared.cost_model.typical_token_ms());
-        let prior = knob("prior", PRIOR_TOKENS);
-        let so_far_ms = to_ms(now - self.asked) + prior * typical_ms.unwrap_or(trip_ms);
-        let token_ms = so_far_ms / (stream.delivered() as f32 + prior);
-        self.bid = typical_ms.map_or(1.0, |it| {
-            (token_ms / it).powi(knob("fair", 8.0) as i32).clamp(1.0 / knob("lo", 16.0), knob("hi", 16.0))
-        });
+        let so_far_ms = to_ms(now - self.asked) + PRIOR_TOKENS * typical_ms.unwrap_or(trip_ms);
+        let token_ms = so_far_ms / (stream.delivered() as f32 + PRIOR_TOKENS);
+        self.bid =
+            typical_ms.map_or(1.0, |it| (token_ms / it).powi(BID_POWER).clamp(*BIDS.start(), *BIDS.end()));
         (trip_ms / token_ms).clamp(1.0, (1 + MOST_DRAFTS) as f32)
     }
 
@@ -86,11 +82,8 @@ impl Drafting {
             // The drafter reads the prompt while the chain does.
             (Phase::Prefilling, _) => self.guesses.len() == 0,
             (Phase::Decoding, Some(price_ms)) => {
-                let price_ms = knob("price", 1.0) * price_ms.min(knob("cap", 1e9));
-                let share = price_ms / (price_ms + self.bid * stream.pace.mean_ms());
-                let least = ((1.0 + knob("kappa", 0.1)) * share).max(knob("least", 0.12));
-                let most = (knob("depth", 15.0) as u32).min(window).min(self.credit.rows());
-                self.extend(&mut stream.tokens, least, most)
+                let least = least_chance(price_ms, self.bid * stream.pace.mean_ms());
+                self.extend(&mut stream.tokens, least, MOST_DRAFTS.min(window).min(self.credit.rows()))
             }
             _ => false,
         };
@@ -99,7 +92,7 @@ impl Drafting {
         }
     }
 
-    /// Makes drafts of up to `most` guesses that have the `least` chance. True if one more guess might have that too.
+    /// Makes drafts of up to `most` guesses that have the `least` chance. True if one more guess may be of use.
     fn extend(&self, tokens: &mut ActivationLog, least: f32, most: u32) -> bool {
         let end = tokens.limit().min(tokens.end() + most);
         let mut last = 1.0;
@@ -109,6 +102,23 @@ impl Drafting {
             }
             last = chance;
         }
-        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() * 1.0 >= knob("hope", 0.2)
+        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() >= LEAST_CHANCE_TO_GO_ON
+    }
+}
+
+/// The chance at which a draft's gain, a trip that is `worth_ms`, makes up for its `price_ms` when it is wrong.
+fn least_chance(price_ms: f32, worth_ms: f32) -> f32 {
+    ((1.0 + PRICE_OF_HASTE) * price_ms / (price_ms + worth_ms)).max(LEAST_CHANCE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_dearer_a_row_the_surer_a_draft_must_be_until_none_is_sure_enough() {
+        let percent =
+            [0.0, 300.0, 2700.0, 6000.0].map(|price_ms| (100.0 * least_chance(price_ms, 300.0)).round());
+        assert_eq!(percent, [12.0, 55.0, 99.0, 105.0]);
     }
 }

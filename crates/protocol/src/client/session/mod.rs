@@ -2,7 +2,7 @@
 //!
 //! This module delivers tokens, and [`waiting`] explains their absence. Each other module is a part that they consult.
 
-pub(crate) mod drafting;
+mod drafting;
 mod first_token;
 mod guesses;
 mod notices;

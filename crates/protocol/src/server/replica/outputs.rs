@@ -119,9 +119,13 @@ impl Replica {
     pub(super) fn add_reader(&mut self, now: Time, key: ReaderKey, subscription: Subscription, is_tap: bool) {
         let is_renewal = self.readers.iter().any(|it| it.key == key && it.feed.serial == subscription.serial);
         if !is_renewal
-            && !self.rations.allows(key.0, subscription.from, self.outputs.end(), self.lease.age(now))
+            && !self.rations.allows(key.0, subscription.from, self.outputs.tip(), self.lease.age(now))
         {
             return self.readers.retain(|reader| reader.key != key);
+        }
+        let drafts = self.outputs.tip().saturating_sub(self.outputs.end().max(subscription.from));
+        if !is_renewal && drafts > 0 {
+            self.charge(key.0, drafts);
         }
         if let Some(reader) = self.readers.iter_mut().find(|reader| reader.key == key) {
             reader.feed.renew(subscription);
@@ -162,13 +166,16 @@ impl Replica {
         *node == self.client && feed.next.saturating_add(PAGE_POSITIONS) < self.most_copied
     }
 
+    /// Counts rows against a node's ration. New drafts have a bound of their own, so only those count that it asks for again.
+    fn charge(&mut self, node: NodeId, rows: u32) {
+        self.rows_sent += u64::from(rows);
+        self.rations.on_sent(node, rows);
+    }
+
     /// Sends rows to the reader at `index`.
     pub fn send(&mut self, now: Time, out: &mut Out, index: usize, rows: Rows) {
         let Reader { key: (node, id), feed: Feed { serial, .. }, .. } = self.readers[index];
-        // Drafts have their own bound.
-        let committed = rows.committed_end().saturating_sub(rows.start);
-        self.rows_sent += u64::from(committed);
-        self.rations.on_sent(node, committed);
+        self.charge(node, rows.committed_end().saturating_sub(rows.start));
         let wait_ms = to_ms(out.outbox.free_at() - now) + out.outbox.send_ms(out.outbox.position_bytes);
         let spent = Spent {
             link_ms: self.spent.link_ms + wait_ms,
