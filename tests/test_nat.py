@@ -1,9 +1,10 @@
 """Peers and clients behind real NAT. Each story has an internet of its own, and all run at once."""
 
+import sys
 import time
 
 import pytest
-from harness import MODEL, PATIENCE, run, until
+from harness import MODEL, PATIENCE, reference, run, until
 from world import LONGEST_PAUSE, TOKENS, all_at_once, check, flow
 
 
@@ -31,13 +32,19 @@ def friends_behind_routers_go_on_without_their_founder(world):
     peers = [world.type(home, f"serve {invitation} --blocks {blocks} --step-ms 1") for home, blocks in [(ben, "0..4"), (cy, "4..8")]]
     assert all(peer.latest("serving") and peer.latest("circuit") and peer.latest("complete") for peer in peers)
     ask = lambda home: [world.type(home, f"generate --join {invitation} --ids 0,2,3 --seed 0 --temperature 0.8 --max-tokens {TOKENS}")]
+    dan = world.internet.home(is_punchable=True)
+    url = world.type(dan, f"gateway {invitation}").latest("ready")["http"]
     sessions = ask(ben)
     flow(sessions, 100)
+    until(lambda: dan.connections_to(ben) and dan.connections_to(cy))
     world.internet.cut(ada)
     flow(sessions)
     check(sessions)
     # A new client can reach only the peer on its own machine, and the other through that.
     check(ask(cy))
+    # A gateway that has never been asked anything has links too.
+    fetch = f"import urllib.request as u; print(u.urlopen('{url}/v1/completions', b'{{\"prompt\": [1], \"temperature\": 0}}').read())"
+    assert reference([1], 16)["digest"] in dan.run(sys.executable, "-c", fetch)
 
 
 def a_client_is_told_when_no_path_is_left(world):

@@ -16,7 +16,7 @@ use libp2p::swarm::{
 use relay_protocol::SourceIp;
 use rustc_hash::FxHashMap;
 
-use crate::address::source_of;
+use crate::address::{socket_of, source_of};
 use crate::open_files;
 
 /// The most inbound connections. It is sized for a bootstrap node, which every newcomer dials.
@@ -30,6 +30,8 @@ const MOST_A_NODE: usize = 8;
 
 pub struct InboundLimit {
     most: usize,
+    /// Whether other machines may call only through a circuit.
+    pub refuses_other_machines: bool,
     handshaking: Callers,
     inside: Callers,
     /// Only the nodes that have any.
@@ -75,6 +77,7 @@ impl InboundLimit {
     fn for_at_most(most: usize) -> InboundLimit {
         InboundLimit {
             most,
+            refuses_other_machines: false,
             handshaking: Callers::default(),
             inside: Callers::default(),
             connections: FxHashMap::default(),
@@ -128,7 +131,9 @@ impl NetworkBehaviour for InboundLimit {
         _: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<(), ConnectionDenied> {
-        allow(self.greet(connection, source_of(remote)))
+        let is_refused =
+            self.refuses_other_machines && socket_of(remote).is_some_and(|it| !it.ip().is_loopback());
+        allow(!is_refused && self.greet(connection, source_of(remote)))
     }
 
     fn handle_established_inbound_connection(

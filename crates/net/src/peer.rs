@@ -79,6 +79,8 @@ impl Peer {
             Some(at) if at.port() == 0 => Some((at.ip(), bound.port()).into()),
             announced => announced,
         };
+        let lacks_port = public.is_none() && bound.ip().is_loopback();
+        swarm.behaviour_mut().inbound_limit.refuses_other_machines = lacks_port;
         match public {
             None => start_detours(&mut swarm, options.guests),
             Some(socket) if socket.ip().is_loopback() => {}
@@ -122,7 +124,7 @@ impl Peer {
         let edge = options.node.edge.clone();
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
-        node.address_watch = watch;
+        (node.address_watch, node.reach.lacks_port) = (watch, lacks_port);
         node.ledger = options.ledger.clone();
         node.set_stride(stride);
 

@@ -90,6 +90,10 @@ impl<M: Machine> Node<M> {
         if let Message::Inputs { .. } = message {
             relayed_peer.on_rows(is_relayed);
         }
+        if self.reach.lacks_port && is_relayed && matches!(message, Message::Gossip(_)) {
+            self.reach.on_called_by_peer(&mut self.swarm, from);
+            self.swarm_source.wake();
+        }
     }
 
     pub(super) fn next_heartbeat(&self) -> Option<Instant> {

@@ -63,6 +63,8 @@ pub struct Reach {
     /// The circuits that it has dialed or is dialing, and to whom.
     circuits: FxHashMap<ConnectionId, Dialed>,
     links: Links,
+    /// It is a relayed peer that listens only on loopback. Like a client, it opens a port to punch holes from once it has met another.
+    pub lacks_port: bool,
     /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
     neighbours: Vec<Contact>,
 }
@@ -76,6 +78,8 @@ struct Relay {
     /// How many of those have had their detours.
     detoured: usize,
     dialed: Instant,
+    /// It was dialed before this node had a port, and so does not see where holes are to be punched.
+    is_portless: bool,
 }
 
 struct Dialed {
@@ -91,7 +95,7 @@ impl Reach {
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
         let (relays, circuits, links) = Default::default();
-        Reach { reachability, key, relays, circuits, links, neighbours }
+        Reach { reachability, key, relays, circuits, links, lacks_port: false, neighbours }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -130,6 +134,7 @@ impl Reach {
 
     /// Dials `relayed_peer` through `relay`, unless that is under way.
     pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: Contact) {
+        self.open_port(swarm, relay.clone());
         let Some(connection) = self.connect(swarm, relay) else { return };
         let relay = self.relays.get_mut(&connection).expect("just connected");
         let is_dialing = |dialed: &Dialed| {
@@ -141,6 +146,19 @@ impl Reach {
         relay.wanted.push(relayed_peer);
         if relay.usable_from.is_some() {
             self.open_circuits(swarm, connection);
+        }
+    }
+
+    /// Another peer has spoken through a circuit.
+    pub fn on_called_by_peer(&mut self, swarm: &mut Swarm<Behaviour>, peer: NodeId) {
+        let relay = self.relayed_peer().and_then(|it| it.reservation.as_ref()).map(|it| it.relay.clone());
+        relay.into_iter().filter(|relay| relay.id != peer).for_each(|relay| self.open_port(swarm, relay));
+    }
+
+    fn open_port(&mut self, swarm: &mut Swarm<Behaviour>, relay: Contact) {
+        if std::mem::take(&mut self.lacks_port) && listen_towards(swarm, &relay) {
+            self.relays.values_mut().for_each(|relay| relay.is_portless = true);
+            self.connect(swarm, relay);
         }
     }
 
@@ -282,12 +300,13 @@ impl Reach {
     /// Makes a dedicated connection to a relay, from this node's listening port, even if there is another to that
     /// peer.
     fn connect(&mut self, swarm: &mut Swarm<Behaviour>, contact: Contact) -> Option<ConnectionId> {
-        if let Some((&connection, _)) = self.relays.iter().find(|(_, relay)| relay.contact == contact) {
+        if let Some((&connection, _)) =
+            self.relays.iter().find(|(_, it)| it.contact == contact && !it.is_portless)
+        {
             return Some(connection);
         }
         if let Reachability::Client { has_port: has_port @ false } = &mut self.reachability {
-            *has_port =
-                own_ip_towards(&contact).is_some_and(|ip| swarm.listen_on(multiaddr((ip, 0).into())).is_ok());
+            *has_port = listen_towards(swarm, &contact);
         }
         let dial = dial(contact.id, dialable(&contact.address)?);
         let connection = dial.connection_id();
@@ -295,7 +314,14 @@ impl Reach {
         swarm.dial(dial).ok()?;
         self.relays.insert(
             connection,
-            Relay { contact, usable_from: None, wanted: Vec::new(), detoured: 0, dialed: Instant::now() },
+            Relay {
+                contact,
+                usable_from: None,
+                wanted: Vec::new(),
+                detoured: 0,
+                dialed: Instant::now(),
+                is_portless: false,
+            },
         );
         Some(connection)
     }
@@ -344,6 +370,10 @@ pub fn start_detours(swarm: &mut Swarm<Behaviour>, guests: usize) {
 
 fn dial(node: NodeId, address: Multiaddr) -> DialOpts {
     DialOpts::peer_id(peer_id(node)).condition(PeerCondition::Always).addresses(vec![address]).build()
+}
+
+fn listen_towards(swarm: &mut Swarm<Behaviour>, contact: &Contact) -> bool {
+    own_ip_towards(contact).is_some_and(|ip| swarm.listen_on(multiaddr((ip, 0).into())).is_ok())
 }
 
 /// Connecting a UDP socket picks the route, and sends nothing.
