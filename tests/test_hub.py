@@ -51,7 +51,7 @@ def test_a_file_is_resolved_twice_however_large_it_is_and_a_limit_is_waited_out(
         threading.Thread(target=hub.serve_forever, daemon=True).start()
         environment = {**ENVIRONMENT, "HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}", "XDG_CACHE_HOME": str(tmp_path)}
         command, question = [RELAY, "reference", "--model", "owner/model"], '{"prompt": [1], "max_tokens": 2}'
-        done = subprocess.run(command, input=question, env=environment, text=True, capture_output=True, timeout=PATIENCE)
+        done = subprocess.run(command, check=False, input=question, env=environment, text=True, capture_output=True, timeout=PATIENCE)
         hub.shutdown()
     assert reference([1], 2, tmp_path / "model")["digest"] in done.stdout, done.stderr
     assert len(hub.resolves) == 2 + is_limited

@@ -37,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 314
+## Fixed: 321
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that answered pings and no specs could hang a verified session](client-a-peer-that-answers-only-pings-hangs-a-verified-session.md)
 - [A peer that is back from a crash or a cut gets no standby for about a minute](client-a-peer-that-is-back-gets-no-standby.md)
 - [A prompt could swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
+- [A retry after a hang-up computed its prompt again](client-a-retry-threw-its-prefill-away.md)
 - [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
@@ -147,6 +148,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A gateway that stopped within 10 s of a leap of the date lost the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [A response that was stored while the date was far behind was removed after the next restart](gateway-a-leap-of-the-date-is-forgotten.md)
 - [A container's shifted clock could prove a false age, and a stored response was lost](gateway-a-shifted-clock-proves-an-age.md)
+- [Agents hung up while a long prompt was read](gateway-agents-hung-up-on-comments.md)
+- [What agents send was refused, or cost their KV cache](gateway-agents-requests-refused.md)
 - [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
 - [A request could be refused for sessions of its own that had just ended](gateway-busy-from-its-own-sessions.md)
@@ -217,6 +220,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M9. gpt-oss refused an agent's conversation from its 669th call on](m9-template-out-of-fuel.md)
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
+- [A founder asked the Hub once for each MiB, and exited at its limit](model-a-resolve-for-each-chunk.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
 - [A call in GLM-4.7's format was not returned as a call](model-calls-not-learnt.md)
 - [An answer ran on past an end token that only the tokenizer named](model-end-token-of-tokenizer.md)
@@ -273,6 +277,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
 - [A peer that had once had a near relay kept changing far ones](net-far-guest-that-was-near.md)
+- [Friends behind routers stopped when their founder was lost](net-friends-stopped-with-their-founder.md)
 - [A call from its own client hid from a peer that it could no longer be dialed](net-its-own-client-hides-a-move.md)
 - [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
 - [A stranger who had a little wait for each of many nodes could have an honest dial dropped](net-many-small-dials-drop-an-honest-one.md)
@@ -340,6 +345,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13f. A crowd on one machine could have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
 - [S13g. A crowd that was gossiped about and then called once was passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
 - [Statuses that crossed a later spec held a migration up, or brought a needless bridge](scale-stale-statuses.md)
+- [A model that fitted was said not to](serve-a-cache-beyond-the-context.md)
+- [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
