@@ -24,7 +24,7 @@ pub const TURN_ENDS: [&str; 8] = [
     "<|call|>",
     "<end_of_turn>",
 ];
-const MORE_TURN_ENDS: [&str; 8] = [
+const MORE_TURN_ENDS: [&str; 9] = [
     "</s>",
     "<|eot|>",
     "<|eom|>",
@@ -33,6 +33,7 @@ const MORE_TURN_ENDS: [&str; 8] = [
     "<｜end▁of▁sentence｜>",
     "<|observation|>",
     "<|user|>",
+    "[e~[",
 ];
 /// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
 const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];
@@ -53,6 +54,11 @@ pub struct TextSettings {
 }
 
 impl TextSettings {
+    /// With the `usual` chat template, if it has none of its own.
+    pub fn or_template(self, usual: Option<String>) -> TextSettings {
+        TextSettings { chat_template: self.chat_template.or(usual), ..self }
+    }
+
     /// The first chat token follows only if there is one. So other checkpoints keep the identity that they had before
     /// it was known, and their fetched weights stay good.
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -236,7 +242,7 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.
-fn byte_of(letter: char) -> Option<u8> {
+pub fn byte_of(letter: char) -> Option<u8> {
     let mut unprintable = (0..=0x20).chain(0x7f..=0xa0).chain([0xad]);
     u8::try_from(letter).ok().or_else(|| unprintable.nth(letter as usize - 0x100))
 }

@@ -13,10 +13,10 @@ const THREE_DIGITS: &str = r"\p{N}{1,3}";
 
 #[derive(Default)]
 pub struct PreTokenizer {
-    pub steps: Vec<Value>,
-    pub normalizer: Value,
+    steps: Vec<Value>,
+    normalizer: Value,
     /// Whether a word that is in the vocabulary is one token, whatever the merges would make of it.
-    pub ignores_merges: bool,
+    ignores_merges: bool,
     /// Whether a text begins with a token of its own, if the file does not say.
     pub starts_with_bos: bool,
 }
@@ -49,6 +49,11 @@ impl PreTokenizer {
             "qwen2" | "deepseek-r1-qwen" => {
                 PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&words(ONE_DIGIT)]) }
             }
+            "qwen35" => {
+                let words = format!(r"{CONTRACTION}|{BEFORE_WORD}[\p{{L}}\p{{M}}]+|{ONE_DIGIT}");
+                let pattern = format!(r"{words}| ?[^\s\p{{L}}\p{{M}}\p{{N}}]+[\r\n]*|{SPACES}");
+                PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&pattern]) }
+            }
             "tekken" => PreTokenizer {
                 ignores_merges: true,
                 starts_with_bos: true,
@@ -57,6 +62,10 @@ impl PreTokenizer {
             "gpt-4o" => {
                 let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
                 PreTokenizer { ignores_merges: true, ..splitting(&[&pattern]) }
+            }
+            "minimax-m2" => {
+                let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
+                PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&pattern]) }
             }
             "deepseek-v3" => {
                 let words =
@@ -70,10 +79,20 @@ impl PreTokenizer {
             other => return Err(format!("its way to cut text into words, `{other}`, is not supported")),
         })
     }
+
+    /// A `tokenizer.json` that cuts words so. `ids` is an object, with the id of each token.
+    pub fn tokenizer(&self, ids: Value, merges: Value) -> Value {
+        json!({
+            "normalizer": self.normalizer,
+            "pre_tokenizer": {"type": "Sequence", "pretokenizers": self.steps},
+            "model": {"type": "BPE", "vocab": ids, "merges": merges, "ignore_merges": self.ignores_merges},
+            "decoder": byte_level(true),
+        })
+    }
 }
 
 /// The step that writes bytes as letters. It may also cut words as GPT-2 does.
-pub fn byte_level(cuts_words: bool) -> Value {
+fn byte_level(cuts_words: bool) -> Value {
     json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": cuts_words})
 }
 
