@@ -167,11 +167,11 @@ fn an_address_is_all_that_a_volunteer_needs_and_memory_decides_its_span() {
     assert!(["step_ms", "position_ms"].into_iter().all(is_near), "{cost} against {measured}");
     swarm.generate(20, 5).finish();
 
-    // A block with 16,384 positions takes 9.9 MB, so many positions' activations 33.6 MB, and the program 80 MB.
-    let small = swarm.serve("--memory 140MB");
+    // A block with the model's 2,048 positions takes 2.6 MB, so many positions' activations 4.2 MB, and the program 80 MB.
+    let small = swarm.serve("--memory 92MB");
     let offer = said(&small, "offer").next().unwrap();
     assert_eq!(offer["span"], 2);
-    assert!((139_990_000..=140_000_000).contains(&offer["memory_bytes"].as_u64().unwrap()), "{offer}");
+    assert!((91_990_000..=92_000_000).contains(&offer["memory_bytes"].as_u64().unwrap()), "{offer}");
     Process::start(&mut relay(&format!("serve --join {} --memory 1MB", swarm.join)))
         .expect_error(2, &["--memory"]);
 }
