@@ -149,12 +149,6 @@ impl Swarm {
         }
     }
 
-    pub fn leave(&mut self, node: usize) {
-        let Role::Peer(peer) = &mut self.nodes[node].role else { panic!("node {node} is no peer") };
-        peer.placement.leave(self.now, &mut peer.member);
-        self.carry_out(node);
-    }
-
     pub fn kill(&mut self, node: usize) {
         self.nodes[node].role = Role::Dead;
     }

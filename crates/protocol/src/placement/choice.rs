@@ -34,15 +34,6 @@ pub(super) struct Situation<'a> {
     pub is_stale: bool,
 }
 
-/// What a move was worth when its peer began to drain.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Grounds {
-    /// The peer's sessions then. Draining sends them away, and must not change what it aims for.
-    pub replicas: usize,
-    /// The most that its own span may come to be worth.
-    most_own_worth: f32,
-}
-
 /// What to make of other peers' intents.
 #[derive(Clone, Copy, PartialEq)]
 enum Intents {
@@ -104,19 +95,6 @@ impl<'a> Situation<'a> {
         [Intents::LowerIdsWin, Intents::Ignored]
             .iter()
             .all(|&it| self.is_worth_moving(&self.coverage(it), target))
-    }
-
-    /// The grounds on which this peer begins to drain for `target`.
-    pub fn grounds(&self, target: Span) -> Grounds {
-        let coverage = self.coverage(Intents::Ignored);
-        let most_own_worth =
-            (RECHOOSE_GAIN * coverage.worth(self.me.span)).max(coverage.worth(target) / IDLE_MOVE_GAIN);
-        Grounds { replicas: self.replicas, most_own_worth }
-    }
-
-    /// Whether this peer's blocks have since become so thin that it would not leave them now, even if it were idle.
-    pub fn has_lost(&self, grounds: Grounds) -> bool {
-        self.coverage(Intents::Ignored).worth(self.me.span) > grounds.most_own_worth
     }
 
     /// Whether each of this peer's blocks has another serving holder.
