@@ -19,6 +19,8 @@ const BUSY_MOVE_GAIN: f32 = 6.0;
 const SHORTAGE_WORTH: f32 = 4.0;
 /// About one peer in this many has joined too recently for the DHT to show it.
 const UNSEEN_ONE_IN: usize = 100;
+/// Where one peer sees a reason to move, about one in this many may have an intent that the DHT has yet to show.
+const MOVING_ONE_IN: usize = 8;
 
 /// What a peer knows when it chooses.
 pub(super) struct Situation<'a> {
@@ -77,7 +79,12 @@ impl<'a> Situation<'a> {
             return self.slide(Intents::MayComeTrue);
         }
         let coverage = self.coverage(Intents::MayComeTrue);
-        Some(coverage.best(self.me.span.len(), rng))
+        let len = self.me.span.len();
+        // Intents take long to show in the DHT. If all who see a gap chose the worst, one would be closed in that time.
+        let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
+        Some(coverage.best(len, rng))
+            .filter(|&best| self.is_worth_moving(&coverage, best))
+            .map(|best| if rivals > 1 { self.best_after_rivals(len, rivals, rng) } else { best })
             .filter(|&best| self.is_worth_moving(&coverage, best))
             .filter(|&best| step.is_none() || self.keeps_two_chains(best))
     }
