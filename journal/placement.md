@@ -30,3 +30,24 @@ of which 6 s or more is loading.
 ## What came next
 
 Chains used about 89% of the spans that they passed through, and the last block filled first. `seams.md` is about both.
+
+## Moves on a lagging DHT alone
+
+Without gossip an intent takes over 30 s to show. All the peers that saw a gap announced the worst one, so each round of a minute or more closed few gaps.
+A peer that would move now supposes, as a joining one does, that some rivals have chosen first. Sixty peers start together in five worlds, and a run fails if a block has one holder after 300 s:
+
+| rivals, at most | runs that fail, of 110 redraws | worlds with such a block after 120 s |
+| --- | --- | --- |
+| none | 17 | 21% |
+| one peer in 12 (70 redraws) | 5 | 10% |
+| **one in 8** | 5, and 4 of 110 fresh ones | 8% |
+| one in 5 (70 redraws) | 3 | 9% |
+
+In most of the failures that are left, one block keeps a single holder for minutes. That was not traced.
+
+| tried, and left out | result |
+| --- | --- |
+| A peer stays unless two holders of each of its blocks have no intent. | All 40 runs failed. |
+| A draining peer stays if its own blocks have become thin. | No gain here. With a tenth of the main job it changed none of the six runs, of 52, that refused four to seven sessions. None of the 52 refused the ten at which that test fails. |
+
+Sixty equal peers that join together with gossip are still uneven by two holders after 25 s, in 2 of 70 redraws of that test. That is not mended.

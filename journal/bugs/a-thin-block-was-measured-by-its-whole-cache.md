@@ -12,4 +12,4 @@ without the largest of them, and placement goes by that too. These blocks had 70
 
 **Test.** `a_block_whose_cache_is_mostly_one_holder_s_is_thin` in that file, and `seventy_peers_take_a_tenth_of_the_main_job_s_load` in `crates/lab/tests/simulation/admission.rs`.
 
-**Cost.** That seed still refuses six sessions, since the first peer to reach the two blocks takes 30 s. Left to try: a peer that drains should stay if its own blocks become thin meanwhile.
+**Cost.** That seed still refuses six sessions, since the first peer to reach the two blocks takes 30 s. Having a draining peer stay if its own blocks become thin [did not help](../placement.md#moves-on-a-lagging-dht-alone).
