@@ -70,6 +70,18 @@ the linear kernels, whose tilings were chosen on the prototype's. Timed alone am
 That would take about 7 ms off one stream's token, and 3 ms off a step of 32. It is not shipped, since no GPU was to be had for checking its bits and a whole model's speed.
 Prefetching into the second-level cache gained no more, and capping the registers mostly lost.
 
+Later attempts to time that tiling got no GPU either, so the tilings are as they were. The kernels have since been
+[rewritten for two back ends](vulkan.md) with the same algorithms, and that too is untimed. `blocks_of_real_sizes` in the crate's tests is the benchmark.
+By ptxas for an H200, the products kept about their registers, but `values_4` went from 78 to 128, `values_2` from 70 to 96, and `normalise` from 32 to 45.
+
+What to time next, by counting and not by measuring:
+
+| | evidence | idea |
+| --- | --- | --- |
+| prompts | `bulk` has 255 registers and spills. Its blocks of 32 rows and 128 outputs read about 15 GB of the second-level cache for 512 rows of a 70B's block, or nearly 3 ms | 64 rows and 256 outputs, with the inputs staged by `cp.async`, read half as much |
+| Q6_K | a group of a tile takes 20 instructions, against Q4_K's 6, since its multipliers change every 16 weights | none: multiplying them into the weights needs twice the products |
+| one stream | a block is 12 launches, and a product fetches its inputs only after each barrier | fetch them a step ahead, as the weights are. On an H200, let a kernel fetch weights while the one before it ends |
+
 Not tried: any other GPU or driver, Windows, trained weights, the speed of experts or of other formats, and a real GPU that is lost or full.
 
 ## Wrong guesses

@@ -68,7 +68,7 @@ class Swarm(contextlib.ExitStack):
         super().__init__()
         self.relay, self.folder, self.model, self.join = args.relay, args.folder, model, []
         self.blocks, self.vocabulary = SHAPES[args.shape][0], SHAPES[args.shape][-1]
-        self.answers = []
+        self.device, self.answers = args.device, []
 
     def serve(self, *flags, until="serving", wrapper=()):
         peer = Node(self, ["serve", "--model", self.model, "--priority", "normal", *self.join, *flags], until, wrapper)
@@ -76,7 +76,7 @@ class Swarm(contextlib.ExitStack):
         return peer
 
     def start_gateway(self):
-        flags = ["--model", self.model, "--device", "cuda", "--http", "127.0.0.1:0", "--model-alias", "*"]
+        flags = ["--model", self.model, "--device", self.device, "--http", "127.0.0.1:0", "--model-alias", "*"]
         self.gateway = Node(self, ["gateway", *self.join, *flags], "ready")
 
     def prompt(self, length):
@@ -124,9 +124,9 @@ def failover(swarm):
     spans = [f"0..{swarm.blocks // 2}", f"{swarm.blocks // 2}..{swarm.blocks}"]
     # With the delay, the answer cannot be over before its peers are killed.
     serve = lambda hop, device: swarm.serve("--blocks", spans[hop], "--device", device, "--step-ms", 20 / swarm.blocks)
-    chain = [serve(0, "cuda"), serve(1, "cuda")]
+    chain = [serve(0, swarm.device), serve(1, swarm.device)]
     swarm.start_gateway()
-    turns, prompt, tokens = [(0, "cpu"), (1, "cpu"), (0, "cuda"), (1, "cuda")], swarm.prompt(50), 0
+    turns, prompt, tokens = [(0, "cpu"), (1, "cpu"), (0, swarm.device), (1, swarm.device)], swarm.prompt(50), 0
     for kind, route in swarm.stream(prompt, 120):
         if kind == "route":
             tokens = 0 if route == [peer.events["listening"]["peer"] for peer in chain] else -1000
@@ -146,7 +146,7 @@ def failover(swarm):
 
 def sanitizer(swarm):
     report = swarm.folder / "sanitizer.log"
-    peer = swarm.serve("--device", "cuda", "--span", swarm.blocks, wrapper=["compute-sanitizer", "--log-file", report])
+    peer = swarm.serve("--device", swarm.device, "--span", swarm.blocks, wrapper=["compute-sanitizer", "--log-file", report])
     swarm.start_gateway()
     swarm.at_once([(swarm.prompt(length), 4) for length in (3, 70, 130)])
     relay = peer.process.pid
@@ -162,7 +162,7 @@ def sanitizer(swarm):
 
 def speed(swarm):
     start = time.monotonic()
-    peer = swarm.serve("--device", "cuda", "--span", swarm.blocks)
+    peer = swarm.serve("--device", swarm.device, "--span", swarm.blocks)
     print(f"a peer serves after {time.monotonic() - start:.1f} s", *re.findall("compiling.*|offering.*", peer.log.read()), sep="\n    ")
     swarm.start_gateway()
     swarm.times(swarm.prompt(8), 8)
@@ -204,6 +204,7 @@ def main():
     parser.add_argument("shape", choices=SHAPES)
     parser.add_argument("checks", choices=checks, nargs="+")
     parser.add_argument("--folder", type=Path, default=checking.ROOT / "target", help="where the model is written")
+    parser.add_argument("--device", default="cuda", help="the GPU, as `relay serve` takes it")
     args = parser.parse_args()
     model = write_model(args.shape, args.folder)
     for name in args.checks:

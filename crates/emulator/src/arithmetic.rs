@@ -132,6 +132,7 @@ fn comparisons(name: &str) -> Option<Function> {
         "setp.gt.s32" => |a: i32, b: i32| a > b,
         "setp.ge.s32" => |a: i32, b: i32| a >= b,
         "setp.lt.u32" => |a: u32, b: u32| a < b,
+        "setp.le.u32" => |a: u32, b: u32| a <= b,
         "setp.gt.u32" => |a: u32, b: u32| a > b,
         "setp.ge.u32" => |a: u32, b: u32| a >= b,
         "setp.eq.f32" => |a: f32, b: f32| a == b,

@@ -4,6 +4,7 @@
 use crate::memory::Memory;
 use crate::ptx::{self, Kernel, Operation};
 use crate::warp;
+use std::cell::Cell;
 use std::ffi::{CStr, c_char};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::{env, fs, ptr, slice};
@@ -17,19 +18,31 @@ const NOT_FOUND: i32 = 500;
 const ILLEGAL_ADDRESS: i32 = 700;
 const LAUNCH_FAILED: i32 = 719;
 
+thread_local! {
+    /// The device of the thread's context.
+    static CURRENT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Of each device.
+static CAPACITIES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let each = |bytes: &str| bytes.parse().expect("EMULATOR_MEMORY has numbers");
+    env::var("EMULATOR_MEMORY").map_or(vec![4 << 30], |list| list.split(',').map(each).collect())
+});
+
 fn memory() -> MutexGuard<'static, Memory> {
-    static MEMORY: LazyLock<Mutex<Memory>> = LazyLock::new(Mutex::default);
-    MEMORY.lock().expect("a panic aborts")
+    static MEMORIES: LazyLock<Vec<Mutex<Memory>>> =
+        LazyLock::new(|| (0..CAPACITIES.len()).map(|device| Memory::of(device).into()).collect());
+    MEMORIES[CURRENT.get()].lock().expect("a panic aborts")
 }
 
 fn capacity() -> usize {
-    env::var("EMULATOR_MEMORY").map_or(4 << 30, |bytes| bytes.parse().expect("EMULATOR_MEMORY is a number"))
+    CAPACITIES[CURRENT.get()]
 }
 
 fn has_fault(fault: &str) -> bool {
     env::var_os("EMULATOR_FAULT")
         .and_then(|file| fs::read_to_string(file).ok())
-        .is_some_and(|it| it.trim() == fault)
+        .is_some_and(|it| it.trim() == fault || it.trim() == format!("{fault} on {}", CURRENT.get()))
 }
 
 fn miscompile(ptx: &str) -> String {
@@ -87,9 +100,14 @@ calls! {
         Ok(())
     }
 
+    fn cuDeviceGetCount(count: *mut i32) -> Status {
+        *count = CAPACITIES.len() as i32;
+        Ok(())
+    }
+
     fn cuDeviceGet(device: *mut i32, ordinal: i32) -> Status {
         *device = ordinal;
-        if ordinal == 0 { Ok(()) } else { Err(INVALID_DEVICE) }
+        if (ordinal as usize) < CAPACITIES.len() { Ok(()) } else { Err(INVALID_DEVICE) }
     }
 
     fn cuDeviceGetName(name: *mut c_char, _length: i32, _device: i32) -> Status {
@@ -103,8 +121,8 @@ calls! {
         Ok(())
     }
 
-    fn cuDevicePrimaryCtxRetain(context: *mut usize, _device: i32) -> Status {
-        *context = 1;
+    fn cuDevicePrimaryCtxRetain(context: *mut usize, device: i32) -> Status {
+        *context = device as usize + 1;
         Ok(())
     }
 
@@ -112,7 +130,8 @@ calls! {
         Ok(())
     }
 
-    fn cuCtxSetCurrent(_context: usize) -> Status {
+    fn cuCtxSetCurrent(context: usize) -> Status {
+        CURRENT.set(context - 1);
         Ok(())
     }
 

@@ -6,9 +6,10 @@
 //!
 //! To use it, link [`library`] as `libcuda.so.1` in a folder on `LD_LIBRARY_PATH`. It reads two variables:
 //!
-//! - `EMULATOR_MEMORY`: the device's bytes of memory.
+//! - `EMULATOR_MEMORY`: the device's bytes of memory. Several numbers, with commas between, make several devices.
 //! - `EMULATOR_FAULT`: a file that says, at any time, what is wrong with the device: `absent`, `lost`, `full` or `inexact`.
-//!   Its compiler may be wrong too: `flushes floats`, `flushes halves` or `cuts loops`.
+//!   Its compiler may be wrong too: `flushes floats`, `flushes halves` or `cuts loops`. With `lost on 1`, say, only that
+//!   device has the fault.
 
 mod arithmetic;
 mod driver;

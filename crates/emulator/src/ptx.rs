@@ -56,7 +56,9 @@ pub enum Space {
 }
 
 pub fn parse(ptx: &str) -> Result<Vec<Kernel>, String> {
-    ptx.split(".visible .entry ").skip(1).map(|entry| Parser::default().kernel(entry)).collect()
+    let mut entries = ptx.split(".visible .entry ");
+    let header = entries.next().unwrap_or_default();
+    entries.map(|entry| Parser::default().kernel(header, entry)).collect()
 }
 
 #[derive(Default)]
@@ -68,11 +70,13 @@ struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
-    fn kernel(mut self, entry: &'a str) -> Result<Kernel, String> {
+    /// The `header` declares the shared memory that several kernels use.
+    fn kernel(mut self, header: &'a str, entry: &'a str) -> Result<Kernel, String> {
         let (name, body) = entry.split_once("(\n").ok_or("an entry has no parameters")?;
         self.registers.extend(SPECIAL.into_iter().zip(0..));
         let mut statements = Vec::new();
-        for line in body.lines().map(|line| line.trim_end_matches(';')) {
+        let shared = header.lines().filter(|line| line.starts_with(".shared "));
+        for line in shared.chain(body.lines()).map(|line| line.trim_end_matches(';')) {
             if let Some(label) = line.strip_suffix(':') {
                 self.symbols.insert(label, statements.len());
             } else if line.starts_with('.') {

@@ -7,7 +7,7 @@ struct Q6K : Tile<6> {
     u32 halves;
     __device__ void read(const u8* tile, int lane) {
         Tile<6>::read(tile, lane);
-        halves = load<u32>(tile + Tile<6>::BYTES + lane / 4 * 4);
+        halves = load((const u32*)(tile + Tile<6>::BYTES) + lane / 4);
     }
     __device__ void multiply(const LinearArgs&, int group, const uint4& x, int* dots) const {
         u32 codes[4];

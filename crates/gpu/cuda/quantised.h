@@ -23,8 +23,8 @@ template <int PLANES> struct Tile {
     static const int BYTES = 256 + PLANES * 512;
     uint4 head[2], planes[PLANES];
     __device__ void read(const u8* tile, int lane) {
-        FOR(i, 2) head[i] = load<uint4>(tile + (lane / 4 + 8 * i) * 16);
-        FOR(i, PLANES) planes[i] = load<uint4>(tile + 256 + i * 512 + lane * 16);
+        FOR(i, 2) head[i] = load((const uint4*)(tile + (lane / 4 + 8 * i) * 16));
+        FOR(i, PLANES) planes[i] = load((const uint4*)(tile + 256 + i * 512 + lane * 16));
     }
     // The low four bits of a group's codes, in the K-quants.
     __device__ u32 low_bits(int group, int i) const { return word(planes[group / 2], i) >> (group % 2 * 4) & 0x0f0f0f0f; }
@@ -71,7 +71,8 @@ template <int PLANES> struct WithGroupScales : Tile<PLANES> {
     __device__ void terms(const LinearArgs& a, int run, const int* dots, uint2, float* out) const {
         FOR(i, 4) {
             u16 scale = half_of(this->head[i / 2], run);
-            out[i] = (float)dots[i] * (a.scales_are_bfloats ? __uint_as_float(scale << 16) : widen(scale));
+            float as_half = widen(scale), as_bfloat = __uint_as_float(scale << 16);
+            out[i] = (float)dots[i] * (a.scales_are_bfloats ? as_bfloat : as_half);
         }
     }
 };
@@ -83,9 +84,9 @@ template <class Format, int M, int N, int WIDE, int DEEP> FN void linear(const L
     __shared__ float shared[DEEP == 1 ? 1 : DEEP * RUNS][DEEP == 1 ? 1 : WIDE * SUMS][32];
     int lane = threadIdx.x % 32, wide = threadIdx.x / 32 % WIDE, deep = DEEP == 1 ? 0 : threadIdx.x / 32 / WIDE;
     int first_tile = (blockIdx.y * WIDE + wide) * M, first_row = blockIdx.x * N * 8;
-    int superblocks = (a.inputs + 255) / 256, expert = N == 1 ? expert_of_block(a) : 0;
+    int superblocks = (a.inputs + 255) / 256, expert = N == 1 ? matrix_of_row(a, first_row) : BLOCK_Z;
     if (expert < 0) return;
-    const u8* tiles = a.weights + expert * a.expert_bytes + (size_t)first_tile * superblocks * Format::BYTES;
+    const u8* tiles = weights_of(a, expert) + (size_t)first_tile * superblocks * Format::BYTES;
     float sums[OWN] = {};
     Format next[M] = {};
     auto fetch = [&](int superblock) {
@@ -96,18 +97,18 @@ template <class Format, int M, int N, int WIDE, int DEEP> FN void linear(const L
         Format weights[M];
         FOR(m, M) weights[m] = next[m];
         fetch(superblock + DEEP);
-        const Rounded* x = a.rounded + blockIdx.x * N * superblocks + superblock;
+        const Rounded* x = a.rounded + (first_input_row(a) / 8 + blockIdx.x * N) * superblocks + superblock;
         FOR(run, RUNS) {
             int dots[N][M][4] = {};
             FOR(within, 8 / RUNS) FOR(n, N) {
                 int group = run * (8 / RUNS) + within;
                 uint4 digits = make_uint4(0, 0, 0, 0);
-                if (N > 1 || first_row + lane / 4 < a.rows) digits = load<uint4>(&x[n * superblocks].digits[group][lane]);
+                if (N > 1 || first_row + lane / 4 < a.rows) digits = load(&x[n * superblocks].digits[group][lane]);
                 FOR(m, M) weights[m].multiply(a, group, digits, dots[n][m]);
             }
             FOR(n, N) {
-                uint2 input_sums = load<uint2>(&x[n * superblocks].sums[lane]);
-                float2 scales = load<float2>(&x[n * superblocks].scales[lane % 4 * 2]);
+                uint2 input_sums = load(&x[n * superblocks].sums[lane]);
+                float2 scales = load((const float2*)x[n * superblocks].scales + lane % 4);
                 FOR(m, M) {
                     float terms[4];
                     weights[m].terms(a, run, dots[n][m], input_sums, terms);

@@ -28,7 +28,7 @@ impl Backend {
         let compiling = began.elapsed();
         known_answer::check(&kernels, &plan)?;
         tracing::debug!(?compiling, known_answers = ?began.elapsed() - compiling, "started");
-        let free_bytes = kernels.gpu.free_bytes()?;
+        let free_bytes = kernels.gpu.0.free_bytes()?;
         Ok(Backend { engine: Engine::new(kernels, plan.shape.config.clone()), plan, free_bytes })
     }
 
@@ -46,11 +46,11 @@ impl Device for Backend {
         self.plan.takes(part)
     }
 
-    fn memory(&self) -> DeviceMemory {
+    fn memory(&self) -> Vec<DeviceMemory> {
         let [block, head, working] =
             [self.plan.block_bytes(), self.plan.head_bytes(), self.engine.working_bytes()]
                 .map(|bytes| bytes as u64);
-        DeviceMemory { free: self.free_bytes, block, head, working }
+        vec![DeviceMemory { free: self.free_bytes, block, head, working }]
     }
 
     fn call_cost(&self) -> Duration {

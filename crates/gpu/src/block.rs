@@ -2,11 +2,12 @@
 
 use crate::Result;
 use crate::arguments::Finish;
-use crate::attention::{Attention, Tables};
+use crate::attention::Attention;
 use crate::driver::{Buffer, Gpu};
 use crate::linear::{Inputs, Linear};
 use crate::network::Network;
 use crate::pass::Pass;
+use crate::tables::Tables;
 use relay_model::device::{LayerConfig, Source};
 
 #[derive(Debug)]

@@ -1,12 +1,14 @@
 //! Runs batches: rows go to the GPU once, pass all their blocks there, and come back.
 
 use crate::Result;
-use crate::attention::{Geometry, MOST_SCORE_BYTES, Tables};
+use crate::attention::Attention;
 use crate::block::{Block, Head};
+use crate::geometry::Geometry;
 use crate::kernels::Kernels;
 use crate::network::Network;
 use crate::pages::{Pool, SLAB_BYTES};
 use crate::pass::{Buffers, Pass, Scratch, Sizes};
+use crate::tables::{MOST_GATHERED_BYTES, MOST_SCORE_BYTES, Tables};
 use crate::tiling::Tiling;
 use relay_model::device::{Config, DeviceLane, LayerConfig};
 use std::ops::Range;
@@ -46,8 +48,9 @@ impl Engine {
         let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS);
         let [of_blocks, of_head] =
             [of_blocks, self.head_sizes(HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
-        let of_attention =
-            MOST_SCORE_BYTES + 2 * PASS_ROWS * self.geometry.attended_width() * size_of::<f32>();
+        let of_attention = MOST_SCORE_BYTES
+            + self.geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES)
+            + 2 * PASS_ROWS * self.geometry.attended_width() * size_of::<f32>();
         Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
     }
 
@@ -136,9 +139,10 @@ impl Engine {
         tiling: Option<Tiling>,
     ) -> Result<Pass<'_>> {
         let (kernels, width) = (&*self.kernels, self.config.width);
-        let [residual, floats, rounded, product, routing] = scratch.divide(&kernels.gpu, sizes.each())?;
+        let [residual, floats, rounded, product, aside, routing] =
+            scratch.divide(&kernels.gpu, sizes.each())?;
         kernels.gpu.write(residual, rows)?;
-        let buffers = Buffers { residual, floats, rounded, product, routing };
+        let buffers = Buffers { residual, floats, rounded, product, aside, routing };
         Ok(Pass {
             kernels,
             buffers,
@@ -151,8 +155,14 @@ impl Engine {
 
     fn sizes<'a>(&self, layers: impl Iterator<Item = &'a LayerConfig>, rows: usize) -> Sizes {
         let width = self.config.width;
-        let sizes = self.geometry.sizes(Sizes::of_residual(rows, width), rows, width);
-        layers.fold(sizes, |sizes, layer| Network::sizes(layer.feed_forward, sizes, rows, width))
+        layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
+            Network::sizes(
+                layer.feed_forward,
+                Attention::sizes(&layer.attention, sizes, rows, width),
+                rows,
+                width,
+            )
+        })
     }
 
     fn head_sizes(&self, rows: usize) -> Sizes {

@@ -1,15 +1,17 @@
-//! The PTX that scripts/build-ptx makes of cuda/*.cu, and its kernels by name.
+//! The compiled kernels that the binary embeds, by module and name.
 
 use crate::Result;
-use crate::driver::{Gpu, Handle};
+use crate::driver::{Gpu, Kernel};
+use bytemuck::NoUninit;
 use std::collections::{BTreeSet, HashMap};
 use std::thread;
 
-/// One file of cuda/.
+/// One file of kernels/, or one each of cuda/ and vulkan/.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Module {
     Rows,
     Attention,
+    Sparse,
     Experts,
     Floats,
     Q4K,
@@ -19,31 +21,34 @@ pub enum Module {
     Nibbles,
 }
 
-impl Module {
-    fn ptx(self) -> &'static str {
-        match self {
-            Module::Rows => include_str!("../ptx/rows.ptx"),
-            Module::Attention => include_str!("../ptx/attention.ptx"),
-            Module::Experts => include_str!("../ptx/experts.ptx"),
-            Module::Floats => include_str!("../ptx/floats.ptx"),
-            Module::Q4K => include_str!("../ptx/q4_k.ptx"),
-            Module::Q5K => include_str!("../ptx/q5_k.ptx"),
-            Module::Q6K => include_str!("../ptx/q6_k.ptx"),
-            Module::Bytes => include_str!("../ptx/bytes.ptx"),
-            Module::Nibbles => include_str!("../ptx/nibbles.ptx"),
-        }
-    }
+/// What scripts/build-ptx and scripts/build-spirv have made of a module.
+pub struct Code {
+    pub ptx: &'static str,
+    pub spirv: &'static [u8],
+}
 
-    /// Each kernel's name, and the threads of its blocks.
-    fn entries(self) -> impl Iterator<Item = (&'static str, u32)> {
-        let entry = |text: &'static str| {
-            let threads = text.split_once(".maxntid ")?.1.split_once(',')?.0;
-            Some((text.split_once('(')?.0, threads.parse().ok()?))
-        };
-        self.ptx()
-            .split(".entry ")
-            .skip(1)
-            .map(move |text| entry(text).expect("every kernel has launch bounds"))
+impl Module {
+    pub fn code(self) -> Code {
+        macro_rules! code {
+            ($stem:literal) => {
+                Code {
+                    ptx: include_str!(concat!("../ptx/", $stem, ".ptx")),
+                    spirv: include_bytes!(concat!("../spirv/", $stem, ".spv")),
+                }
+            };
+        }
+        match self {
+            Module::Rows => code!("rows"),
+            Module::Attention => code!("attention"),
+            Module::Sparse => code!("sparse"),
+            Module::Experts => code!("experts"),
+            Module::Floats => code!("floats"),
+            Module::Q4K => code!("q4_k"),
+            Module::Q5K => code!("q5_k"),
+            Module::Q6K => code!("q6_k"),
+            Module::Bytes => code!("bytes"),
+            Module::Nibbles => code!("nibbles"),
+        }
     }
 }
 
@@ -51,35 +56,30 @@ impl Module {
 #[derive(Debug)]
 pub struct Kernels {
     pub gpu: Gpu,
-    loaded: HashMap<(Module, &'static str), (Handle, u32)>,
+    loaded: HashMap<Module, HashMap<String, Kernel>>,
 }
 
 impl Kernels {
     /// At the first start on a machine this takes seconds, so each module gets a thread.
     pub fn compile(gpu: Gpu, modules: BTreeSet<Module>) -> Result<Kernels> {
-        let load = |module: Module| {
-            let handle = gpu.load_module(module.ptx())?;
-            let kernel = |(name, threads)| Ok(((module, name), (gpu.kernel(handle, name)?, threads)));
-            module.entries().map(kernel).collect::<Result<Vec<_>>>()
-        };
+        let load = |module| Ok((module, HashMap::from_iter(gpu.0.compile(module)?)));
         let loaded = thread::scope(|scope| {
             let threads = Vec::from_iter(modules.into_iter().map(|module| scope.spawn(move || load(module))));
             threads
                 .into_iter()
                 .map(|thread| thread.join().expect("loading does not panic"))
-                .collect::<Result<Vec<_>>>()
+                .collect::<Result<_>>()
         })?;
-        Ok(Kernels { gpu, loaded: loaded.into_iter().flatten().collect() })
+        Ok(Kernels { gpu, loaded })
     }
 
-    pub fn launch<T>(
+    pub fn launch(
         &self,
         module: Module,
-        name: &'static str,
+        name: &str,
         grid: [usize; 3],
-        argument: &T,
+        argument: &impl NoUninit,
     ) -> Result<()> {
-        let (kernel, threads) = self.loaded[&(module, name)];
-        self.gpu.launch(kernel, grid, threads, argument)
+        self.gpu.launch(self.loaded[&module][name], grid, argument)
     }
 }

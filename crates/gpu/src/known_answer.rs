@@ -2,10 +2,11 @@
 //! the model can come to use; subnormal numbers; and sums of the model's full widths.
 //! The answers are the CPU's, which has known answers of its own.
 //!
-//! Tests show that the PTX is right. This checks what they cannot: the driver's compiler, and the chip.
+//! Tests show that the kernels are right. This checks what they cannot: the driver's compiler, and the chip.
 
 use crate::Result;
 use crate::block::{Block, Head};
+use crate::driver::wrong_arithmetic;
 use crate::engine::Engine;
 use crate::kernels::Kernels;
 use crate::plan::Plan;
@@ -13,7 +14,7 @@ use crate::random::RandomWeights;
 use crate::tiling::Tiling;
 use relay_kernels::Format;
 use relay_model::device::{
-    self, Config, DeviceCache, DeviceError, DeviceLane, FeedForwardConfig, Formats, Projection, Shape, Source,
+    self, Config, DeviceCache, DeviceLane, FeedForwardConfig, Formats, Projection, Shape, Shared, Source,
 };
 use relay_model::{Lane, Part, question};
 use std::sync::Arc;
@@ -120,12 +121,10 @@ fn check_head(
 fn expect(engine: &Engine, part: &str, values: &[f32], known: &[f32]) -> Result<()> {
     match values.iter().zip(known).filter(|(value, known)| value.to_bits() != known.to_bits()).count() {
         0 => Ok(()),
-        wrong => Err(DeviceError(format!(
-            "{}'s arithmetic is wrong, so it must not serve: {wrong} of {} known answers for {part} differ; \
-             check its driver, its memory and any overclocking",
-            engine.kernels.gpu.name(),
-            known.len(),
-        ))),
+        wrong => {
+            let evidence = format!("{wrong} of {} known answers for {part} differ", known.len());
+            Err(wrong_arithmetic(engine.kernels.gpu.name(), &evidence))
+        }
     }
 }
 
@@ -141,12 +140,25 @@ fn miniature(config: &Config, index: u16) -> Config {
         grouped.kv_heads = (1..grouped.kv_heads).find(suits).unwrap_or(grouped.kv_heads);
         attention.heads = group * grouped.kv_heads;
     }
+    if let Projection::Sparse(_, indexer) = &mut attention.projection {
+        (indexer.heads, indexer.chosen) = (indexer.heads.min(8), indexer.chosen.min(40));
+    }
+    if let Projection::Latent(latent) | Projection::Sparse(latent, _) = &mut attention.projection {
+        let suits = |count: &usize| (count * latent.value_width).is_multiple_of(256);
+        attention.heads = (2..attention.heads).find(suits).unwrap_or(attention.heads);
+        latent.query_rank = latent.query_rank.map(|_| 256);
+    }
     match &mut layer.feed_forward {
         FeedForwardConfig::Dense(inner_width) => *inner_width = 256,
         FeedForwardConfig::Experts(config) => {
             config.inner_width = 256;
-            (config.router.experts, config.router.chosen) =
-                (config.router.experts.min(5), config.router.chosen.min(3));
+            if let Shared::Plain(width) = &mut config.shared {
+                *width = 256;
+            }
+            let router = &mut config.router;
+            (router.experts, router.groups, router.chosen_groups) =
+                if router.groups > 1 { (6, 3, 2) } else { (router.experts.min(5), 1, 1) };
+            router.chosen = router.chosen.min(3);
         }
     }
     Config { width: WIDTH, vocabulary: 150, tied_head: false, layers: vec![layer], ..config.clone() }

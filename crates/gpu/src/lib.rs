@@ -1,4 +1,4 @@
-//! Blocks and the head on an NVIDIA GPU, equal to the CPU's in every bit. It needs only the driver, and looks for that at run
+//! Blocks and the head on a GPU, equal to the CPU's in every bit. It needs only NVIDIA's driver or Vulkan's, and looks for that at run
 //! time. docs/GPU.md says what makes the bits equal.
 //!
 //! ```no_run
@@ -7,7 +7,7 @@
 //!
 //! let model = Model::open(&"llama.gguf".parse()?)?;
 //! let plan = Plan::new(model.shape().expect("it has files"));
-//! model.use_device(Box::new(Backend::start(Gpu::open(0)?, plan)?));
+//! model.use_device(Box::new(Backend::start(Gpu::cuda(0)?, plan)?));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
@@ -15,10 +15,14 @@ mod arguments;
 mod attention;
 mod backend;
 mod block;
+mod cuda;
 mod driver;
 mod engine;
+mod geometry;
+mod indexer;
 mod kernels;
 mod known_answer;
+mod latent;
 mod linear;
 mod network;
 mod pack;
@@ -26,12 +30,16 @@ mod pages;
 mod pass;
 mod plan;
 mod random;
+mod rig;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod tiling;
+mod vulkan;
 
 pub use backend::Backend;
 pub use driver::Gpu;
 pub use plan::Plan;
+pub use rig::Rig;
 
 type Result<T> = std::result::Result<T, relay_model::device::DeviceError>;

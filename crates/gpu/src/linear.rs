@@ -5,12 +5,12 @@ use crate::arguments::{Finish, LinearArgs};
 use crate::driver::{Buffer, Gpu, address};
 use crate::kernels::Module;
 use crate::pack::Layout;
-use crate::pass::Pass;
-use crate::tiling::{PADDING, Tiling};
+use crate::pass::{Pass, Strided};
+use crate::tiling::{PADDING, Product, Tile};
 use relay_kernels::Format;
 use relay_model::device::{Source, Table};
 
-/// Matrices that take the same inputs, and whose outputs follow each other. For experts, each is a stack.
+/// Matrices that take the same inputs, and whose outputs follow each other. For experts or heads, each is a stack.
 #[derive(Debug)]
 pub struct Linear {
     /// Neighbours in one format are joined.
@@ -33,6 +33,8 @@ pub enum Inputs {
     Rows,
     /// So many places, and the address of the expert for each eight.
     Places(usize, u64),
+    /// The rows of so many heads.
+    Heads(usize),
 }
 
 impl Linear {
@@ -48,12 +50,17 @@ impl Linear {
         })
     }
 
+    pub fn of_heads(gpu: &Gpu, matrices: Vec<Table>) -> Result<Linear> {
+        let (heads, mut matrices) = (matrices.len(), matrices.into_iter());
+        Linear::new(gpu, &[Vec::new()], heads, |_| Vec::from_iter(matrices.next()))
+    }
+
     /// `biases` has each matrix's, for all experts or for none.
     fn new(
         gpu: &Gpu,
         biases: &[Vec<f32>],
         experts: usize,
-        tables: impl Fn(usize) -> Vec<Table>,
+        mut tables: impl FnMut(usize) -> Vec<Table>,
     ) -> Result<Linear> {
         let (mut matrices, mut inputs) = (Vec::new(), 0);
         for expert in 0..experts {
@@ -87,19 +94,28 @@ impl Linear {
     }
 
     /// Into `[rows][outputs]` at the address `to`.
-    pub fn apply(&self, pass: &Pass<'_>, inputs: Inputs, mut to: u64, finish: Finish) -> Result<()> {
-        let (rows, experts) = match inputs {
-            Inputs::Rows => (pass.rows, 0),
-            Inputs::Places(places, experts) => (places, experts),
+    pub fn apply(&self, pass: &Pass<'_>, inputs: Inputs, to: u64, finish: Finish) -> Result<()> {
+        self.apply_strided(pass, inputs, Strided::of_rows(to, self.outputs()), finish)
+    }
+
+    pub fn apply_strided(
+        &self,
+        pass: &Pass<'_>,
+        inputs: Inputs,
+        mut to: Strided,
+        finish: Finish,
+    ) -> Result<()> {
+        let (rows, experts, heads) = match inputs {
+            Inputs::Rows => (pass.rows, 0, 1),
+            Inputs::Places(places, experts) => (places, experts, 1),
+            Inputs::Heads(heads) => (pass.rows, 0, heads),
         };
         for matrix in &self.matrices {
             let Layout { format, module, .. } = matrix.layout;
-            let tiling = pass.tiling.unwrap_or_else(|| Tiling::fastest(rows, matrix.outputs));
-            let (name, block_rows, block_outputs) = match (module, inputs) {
-                (Module::Floats, _) => float_kernel(format, rows),
-                // Each eight places have an expert of their own.
-                (_, Inputs::Places(..)) if tiling != Tiling::Deep => Tiling::Wide.kernel(),
-                _ => tiling.kernel(),
+            let (outputs, has_experts) = (heads * matrix.outputs, experts != 0);
+            let tile = match module {
+                Module::Floats => float_tile(format, rows),
+                _ => pass.kernels.gpu.0.tile(Product { rows, outputs, has_experts, tiling: pass.tiling }),
             };
             let argument = LinearArgs {
                 weights: matrix.weights.address,
@@ -107,29 +123,32 @@ impl Linear {
                 floats: pass.buffers.floats,
                 rounded: pass.buffers.rounded,
                 experts,
-                outputs: to,
+                outputs: to.address,
                 expert_bytes: matrix.expert_bytes as u64,
                 rows: rows as u32,
                 inputs: self.inputs as u32,
                 count: matrix.outputs as u32,
-                stride: self.outputs() as u32,
+                stride: to.stride as u32,
+                head_stride: to.head_stride as u32,
                 finish,
                 scales_are_bfloats: (format == Format::MXFP4).into(),
+                padding: 0,
                 levels: matrix.layout.levels(),
             };
-            let grid = [rows.div_ceil(block_rows), matrix.outputs.div_ceil(block_outputs), 1];
-            pass.kernels.launch(module, name, grid, &argument)?;
-            to += (matrix.outputs * size_of::<f32>()) as u64;
+            let grid = [rows.div_ceil(tile.rows), matrix.outputs.div_ceil(tile.outputs), heads];
+            pass.kernels.launch(module, tile.name, grid, &argument)?;
+            to = to.skip(matrix.outputs);
         }
         Ok(())
     }
 }
 
-fn float_kernel(format: Format, rows: usize) -> (&'static str, usize, usize) {
+fn float_tile(format: Format, rows: usize) -> Tile {
     let [one, eight] = match format {
         Format::F32 => ["f32_1", "f32_8"],
         Format::F16 => ["f16_1", "f16_8"],
         _ => ["bf16_1", "bf16_8"],
     };
-    if rows == 1 { (one, 1, 32) } else { (eight, 8, 32) }
+    let (name, rows) = if rows == 1 { (one, 1) } else { (eight, 8) };
+    Tile { name, rows, outputs: 32 }
 }

@@ -2,57 +2,63 @@
 
 use crate::Result;
 use crate::arguments::{ExpertsArgs, Finish};
-use crate::driver::{Buffer, Gpu};
+use crate::driver::{Buffer, Gpu, address};
 use crate::kernels::Module;
 use crate::linear::{Inputs, Linear};
 use crate::pass::{Pass, Selection, Sizes};
-use relay_model::device::{Activation, ExpertsConfig, FeedForwardConfig, GateUp, RouterConfig, Source};
+use relay_model::device::{
+    Activation, ExpertsConfig, FeedForwardConfig, GateUp, RouterConfig, Scoring, Source,
+};
 
-/// `sizeof(Choice)` in cuda/experts.cu.
+/// `sizeof(Choice)` in kernels/experts.cu.
 const CHOICE_BYTES: usize = 12;
 
 #[derive(Debug)]
 pub struct Network {
     norm: Buffer,
+    kind: Kind,
+}
+
+#[derive(Debug)]
+enum Kind {
+    Dense(Dense),
+    Experts(Box<Experts>),
+}
+
+#[derive(Debug)]
+struct Dense {
     gate_up: Linear,
     down: Linear,
-    router: Option<(Linear, ExpertsConfig)>,
+}
+
+#[derive(Debug)]
+struct Experts {
+    config: ExpertsConfig,
+    router: Linear,
+    corrections: Option<Buffer>,
+    gate_up: Linear,
+    down: Linear,
+    shared: Option<Dense>,
 }
 
 impl Network {
     pub fn load(gpu: &Gpu, config: FeedForwardConfig, source: &dyn Source) -> Result<Network> {
-        let norm = gpu.upload(&source.vector("ffn_norm"))?;
-        let FeedForwardConfig::Experts(config) = config else {
-            let gate_up = Linear::load(gpu, source, &["ffn_gate", "ffn_up"])?;
-            return Ok(Network {
-                norm,
-                gate_up,
-                down: Linear::load(gpu, source, &["ffn_down"])?,
-                router: None,
-            });
+        let kind = match config {
+            FeedForwardConfig::Dense(_) => Kind::Dense(Dense::load(gpu, source, "")?),
+            FeedForwardConfig::Experts(config) => Kind::Experts(Experts::load(gpu, config, source)?.into()),
         };
-        let stack = |stems| Linear::load_experts(gpu, source, stems, config.router.experts);
-        Ok(Network {
-            norm,
-            router: Some((Linear::load(gpu, source, &["ffn_gate_inp"])?, config)),
-            gate_up: stack(if config.gate_up != GateUp::Apart {
-                &["ffn_gate_up_exps"]
-            } else {
-                &["ffn_gate_exps", "ffn_up_exps"]
-            })?,
-            down: stack(&["ffn_down_exps"])?,
-        })
+        Ok(Network { norm: gpu.upload(&source.vector("ffn_norm"))?, kind })
     }
 
     /// With room for such a network.
     pub fn sizes(config: FeedForwardConfig, sizes: Sizes, rows: usize, width: usize) -> Sizes {
         match config {
-            FeedForwardConfig::Dense(inner) => {
-                sizes.with_layer(rows, width, 2 * inner).with_layer(rows, inner, 0)
-            }
-            FeedForwardConfig::Experts(ExpertsConfig { router, inner_width, .. }) => {
+            FeedForwardConfig::Dense(inner) => Dense::sizes(inner, sizes, rows, width),
+            FeedForwardConfig::Experts(ExpertsConfig { router, inner_width, shared, .. }) => {
                 let places = most_places(router, rows);
-                sizes
+                shared
+                    .width()
+                    .map_or(sizes, |inner| Dense::sizes(inner, sizes, rows, width).with_aside(rows * width))
                     .with_layer(rows, width, router.experts)
                     .with_layer(places, width, 2 * inner_width)
                     .with_layer(places, inner_width, width)
@@ -64,23 +70,61 @@ impl Network {
     /// Adds its result to the residual, and rounds that.
     pub fn apply(&self, pass: &Pass<'_>) -> Result<()> {
         pass.normalise(&self.norm, pass.all_rows())?;
-        if let Some((router, config)) = &self.router {
-            router.apply(pass, Inputs::Rows, pass.buffers.product, Finish::Store)?;
-            return self.apply_experts(pass, config);
+        match &self.kind {
+            Kind::Dense(dense) => dense.apply(pass, pass.buffers.residual, Finish::AddAndRound),
+            Kind::Experts(experts) => experts.apply(pass, &self.norm),
         }
-        self.gate_up.apply(pass, Inputs::Rows, pass.buffers.product, Finish::Store)?;
-        pass.activate(Activation::SwiGlu, self.gate_up.outputs() / 2, false, pass.all_rows())?;
-        self.down.apply(pass, Inputs::Rows, pass.buffers.residual, Finish::AddAndRound)
+    }
+}
+
+impl Dense {
+    /// Its tensors' stems end in `suffix`.
+    fn load(gpu: &Gpu, source: &dyn Source, suffix: &str) -> Result<Dense> {
+        let [gate, up, down] = ["gate", "up", "down"].map(|matrix| format!("ffn_{matrix}{suffix}"));
+        Ok(Dense {
+            gate_up: Linear::load(gpu, source, &[&gate, &up])?,
+            down: Linear::load(gpu, source, &[&down])?,
+        })
     }
 
-    /// From the router's logits on.
-    fn apply_experts(&self, pass: &Pass<'_>, config: &ExpertsConfig) -> Result<()> {
-        let (router, product) = (config.router, pass.buffers.product);
+    fn sizes(inner_width: usize, sizes: Sizes, rows: usize, width: usize) -> Sizes {
+        sizes.with_layer(rows, width, 2 * inner_width).with_layer(rows, inner_width, 0)
+    }
+
+    fn apply(&self, pass: &Pass<'_>, to: u64, finish: Finish) -> Result<()> {
+        self.gate_up.apply(pass, Inputs::Rows, pass.buffers.product, Finish::Store)?;
+        pass.activate(Activation::SwiGlu, self.gate_up.outputs() / 2, false, pass.all_rows())?;
+        self.down.apply(pass, Inputs::Rows, to, finish)
+    }
+}
+
+impl Experts {
+    fn load(gpu: &Gpu, config: ExpertsConfig, source: &dyn Source) -> Result<Experts> {
+        let stack = |stems| Linear::load_experts(gpu, source, stems, config.router.experts);
+        Ok(Experts {
+            config,
+            router: Linear::load(gpu, source, &["ffn_gate_inp"])?,
+            corrections: gpu.upload_any(&source.bias("exp_probs_b"))?,
+            gate_up: stack(if config.gate_up != GateUp::Apart {
+                &["ffn_gate_up_exps"]
+            } else {
+                &["ffn_gate_exps", "ffn_up_exps"]
+            })?,
+            down: stack(&["ffn_down_exps"])?,
+            shared: config.shared.width().map(|_| Dense::load(gpu, source, "_shexp")).transpose()?,
+        })
+    }
+
+    /// The prepared rows are the residual's, after `norm`.
+    fn apply(&self, pass: &Pass<'_>, norm: &Buffer) -> Result<()> {
+        let (config, router, product) = (self.config, self.config.router, pass.buffers.product);
         let places = most_places(router, pass.rows);
         let sources = pass.buffers.routing + (places * CHOICE_BYTES) as u64;
         let argument = ExpertsArgs {
             logits: product,
+            corrections: address(&self.corrections),
             outputs: product,
+            common: if self.shared.is_some() { pass.buffers.aside } else { 0 },
             residual: pass.buffers.residual,
             choices: pass.buffers.routing,
             sources,
@@ -90,15 +134,22 @@ impl Network {
             width: pass.width as u32,
             experts: router.experts as u32,
             chosen: router.chosen as u32,
+            groups: router.groups as u32,
+            chosen_groups: router.chosen_groups as u32,
+            is_sigmoid: (router.scoring == Scoring::Sigmoid).into(),
             normalised: router.normalised.into(),
             scale: router.scale,
         };
         let launch = |name, x, y| pass.kernels.launch(Module::Experts, name, [x, y, 1], &argument);
         let (selection, inputs) =
             (Selection { count: places, sources }, Inputs::Places(places, argument.owners));
+        self.router.apply(pass, Inputs::Rows, product, Finish::Store)?;
         launch("route", pass.rows, 1)?;
         launch("assign", 1, 1)?;
-        pass.normalise(&self.norm, selection)?;
+        if let Some(shared) = &self.shared {
+            shared.apply(pass, argument.common, Finish::Store)?;
+        }
+        pass.normalise(norm, selection)?;
         self.gate_up.apply(pass, inputs, product, Finish::Store)?;
         pass.activate(
             config.activation,

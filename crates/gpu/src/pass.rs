@@ -11,6 +11,8 @@ use relay_model::device::Activation;
 const ROUNDED_BYTES: usize = 4384;
 /// The linear kernels read rows up to the next multiple of this.
 const ROW_PADDING: usize = 32;
+/// Each head's prepared rows begin at a multiple of this.
+const HEAD_PADDING: usize = 8;
 
 /// Memory that only ever grows, so that a decode step allocates nothing.
 #[derive(Debug, Default)]
@@ -45,6 +47,7 @@ pub struct Sizes {
     floats: usize,
     rounded: usize,
     product: usize,
+    aside: usize,
     routing: usize,
 }
 
@@ -64,12 +67,21 @@ impl Sizes {
         }
     }
 
+    /// With room for the inputs of a layer that has a matrix for each head.
+    pub fn with_heads(self, rows: usize, heads: usize, inputs: usize) -> Sizes {
+        self.with_layer(heads * rows.next_multiple_of(HEAD_PADDING) + ROW_PADDING, inputs, 0)
+    }
+
+    pub fn with_aside(self, floats: usize) -> Sizes {
+        Sizes { aside: self.aside.max(floats * size_of::<f32>()), ..self }
+    }
+
     pub fn with_routing(self, bytes: usize) -> Sizes {
         Sizes { routing: self.routing.max(bytes), ..self }
     }
 
-    pub fn each(self) -> [usize; 5] {
-        [self.residual, self.floats, self.rounded, self.product, self.routing]
+    pub fn each(self) -> [usize; 6] {
+        [self.residual, self.floats, self.rounded, self.product, self.aside, self.routing]
     }
 }
 
@@ -83,7 +95,34 @@ pub struct Buffers {
     pub rounded: u64,
     /// The latest linear layer's outputs.
     pub product: u64,
+    /// What must outlast the next product.
+    pub aside: u64,
     pub routing: u64,
+}
+
+/// Rows of floats that lie so many apart, as do the heads within each.
+#[derive(Clone, Copy)]
+pub struct Strided {
+    pub address: u64,
+    pub stride: usize,
+    pub head_stride: usize,
+}
+
+impl Strided {
+    /// `[rows][width]`
+    pub fn of_rows(address: u64, width: usize) -> Strided {
+        Strided::of_heads(address, 1, width)
+    }
+
+    /// `[rows][heads][width]`
+    pub fn of_heads(address: u64, heads: usize, width: usize) -> Strided {
+        Strided { address, stride: heads * width, head_stride: width }
+    }
+
+    /// The same rows, but for their first `floats`.
+    pub fn skip(self, floats: usize) -> Strided {
+        Strided { address: self.address + (floats * size_of::<f32>()) as u64, ..self }
+    }
 }
 
 /// Rows on their way through some blocks, or through the head.
@@ -112,14 +151,35 @@ impl Pass<'_> {
 
     /// Prepares the normed residual.
     pub fn normalise(&self, weights: &Buffer, rows: Selection) -> Result<()> {
-        let plain = self.row_arguments(self.buffers.residual, self.width, rows);
-        let argument = RowArgs { weights: weights.address, epsilon: self.epsilon, ..plain };
-        self.kernels.launch(Module::Rows, "normalise", [rows.count, 1, 1], &argument)
+        let residual = Strided::of_rows(self.buffers.residual, self.width);
+        self.norm("normalise", weights, self.epsilon, rows, self.row_arguments(residual, self.width))
+    }
+
+    /// Prepares the normed latest product.
+    pub fn normalise_product(&self, weights: &Buffer, epsilon: f32, width: usize) -> Result<()> {
+        let product = Strided::of_rows(self.buffers.product, width);
+        self.norm("normalise", weights, epsilon, self.all_rows(), self.row_arguments(product, width))
+    }
+
+    /// Norms the first `width` floats of each row, and prepares nothing.
+    pub fn normalise_in_place(
+        &self,
+        weights: &Buffer,
+        epsilon: f32,
+        rows: Strided,
+        width: usize,
+    ) -> Result<()> {
+        self.norm("normalise_in_place", weights, epsilon, self.all_rows(), self.row_arguments(rows, width))
     }
 
     /// Prepares `[rows][width]` at `from` as they are.
     pub fn take(&self, from: u64, width: usize) -> Result<()> {
-        self.elementwise("identity", self.rows, &self.row_arguments(from, width, self.all_rows()))
+        self.take_heads(Strided::of_rows(from, width), 1, width)
+    }
+
+    /// Prepares the first `width` floats of each head as they are, head after head.
+    pub fn take_heads(&self, from: Strided, heads: usize, width: usize) -> Result<()> {
+        self.elementwise("identity", self.all_rows(), heads, self.row_arguments(from, width))
     }
 
     /// Prepares the activation of the latest product, whose rows have `width` gates and as many ups.
@@ -131,27 +191,44 @@ impl Pass<'_> {
         rows: Selection,
     ) -> Result<()> {
         let (gate_step, up_start) = if is_interleaved { (2, 1) } else { (1, width as u32) };
-        let plain = RowArgs { gate_step, up_start, ..self.row_arguments(self.buffers.product, width, rows) };
+        let product = Strided::of_rows(self.buffers.product, 2 * width);
+        let plain = RowArgs { gate_step, up_start, ..self.row_arguments(product, width) };
         match activation {
-            Activation::SwiGlu => self.elementwise("swiglu", rows.count, &plain),
+            Activation::SwiGlu => self.elementwise("swiglu", rows, 1, plain),
             Activation::ClampedSwiGlu { sharpness, limit } => {
-                self.elementwise("clamped_swiglu", rows.count, &RowArgs { sharpness, limit, ..plain })
+                self.elementwise("clamped_swiglu", rows, 1, RowArgs { sharpness, limit, ..plain })
             }
             Activation::GatedGelu => unreachable!("the plan leaves it to the CPU"),
         }
     }
 
-    fn elementwise(&self, kernel: &'static str, rows: usize, argument: &RowArgs) -> Result<()> {
-        self.kernels.launch(
-            Module::Rows,
-            kernel,
-            [rows, (argument.width as usize).div_ceil(4 * 256), 1],
-            argument,
-        )
+    fn norm(
+        &self,
+        kernel: &'static str,
+        weights: &Buffer,
+        epsilon: f32,
+        rows: Selection,
+        plain: RowArgs,
+    ) -> Result<()> {
+        let argument = RowArgs { weights: weights.address, epsilon, sources: rows.sources, ..plain };
+        self.kernels.launch(Module::Rows, kernel, [rows.count, 1, 1], &argument)
     }
 
-    fn row_arguments(&self, inputs: u64, width: usize, Selection { sources, .. }: Selection) -> RowArgs {
-        let Buffers { floats, rounded, .. } = self.buffers;
-        RowArgs { inputs, sources, floats, rounded, width: width as u32, ..RowArgs::default() }
+    fn elementwise(&self, kernel: &'static str, rows: Selection, heads: usize, plain: RowArgs) -> Result<()> {
+        let grid = [rows.count, (plain.width as usize).div_ceil(4 * 256), heads];
+        self.kernels.launch(Module::Rows, kernel, grid, &RowArgs { sources: rows.sources, ..plain })
+    }
+
+    fn row_arguments(&self, inputs: Strided, width: usize) -> RowArgs {
+        RowArgs {
+            inputs: inputs.address,
+            floats: self.buffers.floats,
+            rounded: self.buffers.rounded,
+            width: width as u32,
+            stride: inputs.stride as u32,
+            head_stride: inputs.head_stride as u32,
+            head_rows: self.rows.next_multiple_of(HEAD_PADDING) as u32,
+            ..RowArgs::default()
+        }
     }
 }

@@ -1,28 +1,30 @@
 //! Which parts of a model a GPU can compute, and why not the rest.
 
-use crate::attention::Geometry;
+use crate::geometry::Geometry;
 use crate::kernels::Module;
 use crate::pack::Layout;
 use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
-    LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape, Shared, Style, Tensor,
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
+    IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Shape, Shared, Style, Tensor,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-/// As in cuda/attention.cu and cuda/experts.cu.
-const MOST_HEAD_WIDTH: usize = 256;
+/// As in kernels/pages.h and kernels/experts.cu.
+const MOST_KEY_WIDTH: usize = 640;
 const MOST_EXPERTS: usize = 1024;
 /// A grid's height bounds the outputs of a matrix, and the heads.
 const MOST_OUTPUTS: usize = 16 * (u16::MAX as usize);
 const MOST_HEADS: usize = 1024;
+/// One row's chosen latents must fit in the working memory.
+const MOST_CHOSEN: usize = 32_768;
 /// The driver rounds each allocation up to this.
 const GRANULE_BYTES: usize = 2 << 20;
 
 /// A model, divided between a GPU and the CPU.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     pub(crate) shape: Shape,
     /// For each block, and for the head: what it has that no kernel computes.
@@ -89,6 +91,9 @@ impl Plan {
         modules.extend(Layout::of(self.shape.head).map(|layout| layout.module));
         for index in self.kinds().into_iter().map(usize::from) {
             modules.insert(Module::Attention);
+            if matches!(self.shape.config.layers[index].attention.projection, Projection::Sparse(..)) {
+                modules.insert(Module::Sparse);
+            }
             modules.extend(self.shape.blocks[index].values().filter_map(|&it| Some(Layout::of(it)?.module)));
             if matches!(self.shape.config.layers[index].feed_forward, FeedForwardConfig::Experts(_)) {
                 modules.insert(Module::Experts);
@@ -105,7 +110,20 @@ impl Plan {
                 Some(&format) => matrix_bytes(tensor, format),
                 None => tensor.weights() * size_of::<f32>(),
             };
-            self.shape.config.layer_tensors(index).iter().map(bytes).sum()
+            let AttentionConfig { heads, projection, .. } =
+                self.shape.config.layers[usize::from(index)].attention;
+            // Where one tensor has both of a head's matrices, the first is kept as floats.
+            let of_floats = match projection {
+                Projection::Latent(LatentConfig { joined: true, latent_width, plain_width, .. })
+                | Projection::Sparse(LatentConfig { joined: true, latent_width, plain_width, .. }, _) => {
+                    matrix_bytes(
+                        &Tensor::matrix("attn_k_b", &[heads, latent_width, plain_width]),
+                        Format::F32,
+                    )
+                }
+                _ => 0,
+            };
+            of_floats + self.shape.config.layer_tensors(index).iter().map(bytes).sum::<usize>()
         };
         self.kinds().into_iter().map(of_block).max().unwrap_or(0)
     }
@@ -139,27 +157,40 @@ fn check_outputs(outputs: usize) -> Result<(), String> {
 fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<(), String> {
     let Config { width: _, vocabulary: _, context: _, norm_epsilon: _, tied_head: _, rope, style, layers } =
         &shape.config;
-    let Rope { unturned, frequencies: _, gain: _, pairing: _ } = rope;
+    let Rope { unturned: _, frequencies, gain: _, pairing: _ } = rope;
     let Style { normed_updates, activation, window_rope, scaled_embedding: _, norms_lack_one: _ } = style;
     require(!normed_updates, "norms after attention and the network")?;
     require(*activation == Activation::SwiGlu, &format!("the activation {activation:?}"))?;
-    require(*unturned == 0 && window_rope.is_none(), "RoPE that is partial or differs by block")?;
+    require(!frequencies.is_empty() && window_rope.is_none(), "RoPE that is absent or differs by block")?;
     let LayerConfig { attention, feed_forward } = layer;
     let AttentionConfig { heads, projection, scale: _, window: _, sinks: _, output_biased: _ } = *attention;
-    let Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, norms }) = projection else {
-        return Err(match projection {
-            Projection::Sparse(..) => "sparse attention",
-            Projection::Gated(_) => "gated attention",
-            Projection::Recurrent(_) => "a recurrent state",
-            Projection::Latent(_) | Projection::Grouped(_) => "latent attention",
+    let key_width = match projection {
+        Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, norms: _ }) => head_width,
+        Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+            let LatentConfig {
+                query_rank,
+                latent_width,
+                plain_width,
+                rotary_width,
+                value_width: _,
+                joined: _,
+            } = latent;
+            check_outputs(query_rank.unwrap_or(0).max(heads * (plain_width + rotary_width)))?;
+            latent_width + rotary_width
         }
-        .into());
+        Projection::Gated(_) => return Err("gated attention".into()),
+        Projection::Recurrent(_) => return Err("a recurrent state".into()),
     };
-    require(norms != HeadNorms::Joint, "one norm over all heads")?;
+    if let Projection::Sparse(_, IndexerConfig { heads, head_width, chosen, pairing: _ }) = projection {
+        let is_usual = heads <= MOST_HEADS && head_width <= MOST_KEY_WIDTH && chosen <= MOST_CHOSEN;
+        require(
+            is_usual,
+            &format!("an indexer that chooses {chosen} with {heads} heads of width {head_width}"),
+        )?;
+    }
     require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
-    let are_heads_usual =
-        head_width.is_multiple_of(16) && head_width <= MOST_HEAD_WIDTH && heads <= MOST_HEADS;
-    require(are_heads_usual, &format!("{heads} heads of width {head_width}"))?;
+    let are_heads_usual = (16..=MOST_KEY_WIDTH).contains(&key_width) && heads <= MOST_HEADS;
+    require(are_heads_usual, &format!("{heads} heads of width {key_width}"))?;
     require(
         Geometry::of(attention) == Geometry::of(&layers[0].attention),
         "other heads than the first block's",
@@ -176,17 +207,16 @@ fn check_experts(config: ExpertsConfig) -> Result<(), String> {
     let ExpertsConfig { router, inner_width, shared, activation, biased: _, gate_up: _ } = config;
     let RouterConfig {
         experts,
-        scoring,
-        corrected,
-        groups,
+        scoring: _,
+        corrected: _,
+        groups: _,
         chosen: _,
         chosen_groups: _,
         normalised: _,
         scale: _,
     } = router;
     require(activation != Activation::GatedGelu, "experts with the activation GatedGelu")?;
-    require(shared == Shared::None, "shared experts")?;
-    require(scoring == Scoring::Softmax && !corrected && groups == 1, "a router other than a plain softmax")?;
+    require(!matches!(shared, Shared::Gated(_)), "a shared expert with a gate")?;
     require(experts <= MOST_EXPERTS, &format!("{experts} experts"))?;
-    check_outputs(2 * inner_width)
+    check_outputs(2 * inner_width.max(shared.width().unwrap_or(0)))
 }

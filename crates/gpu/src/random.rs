@@ -23,7 +23,11 @@ impl RandomWeights {
 
 impl Source for RandomWeights {
     fn table(&self, stem: &str) -> Table {
-        self.matrix_of(stem, 0)
+        let (_, tensor) = self.find(stem, ".weight").expect("the config lists the matrix");
+        let count = tensor.shape[..tensor.shape.len() - 2].iter().product();
+        let mut table = self.matrix_of(stem, 0);
+        (1..count).for_each(|index| table.bytes.extend(self.matrix_of(stem, index).bytes));
+        table
     }
 
     /// Random bytes, but for the top bytes of floats, which keep the weights near 1/16.

@@ -1,5 +1,25 @@
 //! The shapes in which a matrix product is shared out among the threads of a GPU.
 
+/// A matrix times some rows.
+#[derive(Clone, Copy)]
+pub struct Product {
+    pub rows: usize,
+    /// Of all heads together.
+    pub outputs: usize,
+    /// Whether each eight rows have a matrix of their own.
+    pub has_experts: bool,
+    /// If set, it is used whatever its speed.
+    pub tiling: Option<Tiling>,
+}
+
+/// A kernel, and the share of a product that each of its blocks computes.
+#[derive(Clone, Copy)]
+pub struct Tile {
+    pub name: &'static str,
+    pub rows: usize,
+    pub outputs: usize,
+}
+
 /// How a kernel of cuda/quantised.h divides a product among its blocks. It changes only the speed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tiling {
@@ -12,23 +32,23 @@ pub enum Tiling {
 }
 
 /// A matrix is padded to a multiple of so many outputs, which every tiling divides.
-pub const PADDING: usize = Tiling::Bulk.kernel().2;
+pub const PADDING: usize = Tiling::Bulk.tile().outputs;
 
 impl Tiling {
-    /// Its name, and a block's rows and outputs.
-    pub const fn kernel(self) -> (&'static str, usize, usize) {
-        match self {
+    pub const fn tile(self) -> Tile {
+        let (name, rows, outputs) = match self {
             Tiling::Deep => ("deep", 8, 16),
             Tiling::Wide => ("wide", 8, 32),
             Tiling::Rows16 => ("rows_16", 16, 32),
             Tiling::Rows32 => ("rows_32", 32, 32),
             Tiling::Bulk => ("bulk", 32, 128),
-        }
+        };
+        Tile { name, rows, outputs }
     }
 
     /// The largest tiles that leave enough blocks to keep a GPU busy, as timed on an H200.
     pub fn fastest(rows: usize, outputs: usize) -> Tiling {
-        let blocks = |tiling: Tiling| rows.div_ceil(tiling.kernel().1) * outputs / tiling.kernel().2;
+        let blocks = |tiling: Tiling| rows.div_ceil(tiling.tile().rows) * outputs / tiling.tile().outputs;
         match rows {
             _ if blocks(Tiling::Deep) <= 768 => Tiling::Deep,
             ..=8 => Tiling::Wide,

@@ -3,8 +3,8 @@
 
 pub use crate::decoder::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
-    LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Shared, Source, Style,
-    Table, Tensor,
+    IndexerConfig, LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Shared,
+    Source, Style, Table, Tensor,
 };
 pub use crate::random::bits as random_bits;
 
@@ -30,8 +30,11 @@ pub trait Device: Debug + Send + Sync {
     /// Whether it computes a block, or the head among the [`Part::Ends`].
     fn takes(&self, part: Part) -> bool;
 
-    /// What it has, and what the model needs of it.
-    fn memory(&self) -> DeviceMemory;
+    /// What each of its GPUs has, and what the model needs of it. There is at least one.
+    fn memory(&self) -> Vec<DeviceMemory>;
+
+    /// Tells it, before any block is loaded, how many each of its GPUs has `room` for. Otherwise the first gets all.
+    fn spread(&self, _room: &[u16]) {}
 
     /// What one more call of [`forward`](Self::forward) costs, beside its arithmetic.
     fn call_cost(&self) -> Duration;
@@ -53,14 +56,14 @@ pub trait Device: Debug + Send + Sync {
 /// Weights on a device, which only that device can read.
 pub type DeviceWeights = Box<dyn Any + Send + Sync>;
 
-/// Bytes of a device's memory.
+/// Bytes of one GPU's memory.
 #[derive(Clone, Copy, Debug)]
 pub struct DeviceMemory {
     /// Before any weights were loaded.
     pub free: u64,
     /// For the weights of the largest block that it takes.
     pub block: u64,
-    /// For the head.
+    /// For the head, which only the first has.
     pub head: u64,
     /// For a batch, at most.
     pub working: u64,

@@ -43,7 +43,7 @@ impl Reference {
     /// then panic: they are for a model that is resident on the CPU.
     pub fn within(model: Arc<Model>, memory: u64, device_memory: u64) -> Result<Self, ModelError> {
         let (Footprint { block, ends, position, .. }, blocks) = (model.footprint(), model.info().blocks);
-        let fitting_on_device = model.device().map(|device| device.memory()).map_or(0, |needs| {
+        let fitting_on_device = model.device().map(|device| device.memory()[0]).map_or(0, |needs| {
             device_memory.saturating_sub(needs.head + needs.working)
                 / (needs.block + u64::from(Footprint::USEFUL_POSITIONS) * position)
         });

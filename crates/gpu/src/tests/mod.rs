@@ -1,11 +1,17 @@
-//! The shipped PTX against the CPU, in the emulator. With `RELAY_TEST_GPU=1` the same tests run on a real GPU.
+//! The shipped kernels against the CPU: the PTX in the emulator, and some of the tests again on lavapipe, Mesa's Vulkan for CPUs.
+//! With `RELAY_TEST_GPU` set to `cuda`, `vulkan` or `lavapipe`, all run there instead.
 
+mod latent;
+mod lavapipe;
 mod spans;
+mod sparse;
+mod speed;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 
 use crate::block::{Block, Head};
 use crate::engine::{Engine, PASS_ROWS};
+use crate::geometry::Geometry;
 use crate::kernels::Kernels;
 use crate::pack::Layout;
 use crate::random::RandomWeights;
@@ -13,12 +19,20 @@ use crate::{Backend, Gpu, Plan};
 use relay_kernels::{Format, Linear, Precision, Rows};
 use relay_model::device::*;
 use relay_model::{Cache, Lane, Part, question};
+use std::cell::Cell;
 use std::sync::Arc;
 
+thread_local! {
+    static IS_ON_LAVAPIPE: Cell<bool> = const { Cell::new(false) };
+}
+
 fn gpu() -> Gpu {
-    match std::env::var_os("RELAY_TEST_GPU") {
-        Some(_) => Gpu::open(0).unwrap(),
-        None => Gpu::open_with(relay_emulator::library().as_ref(), 0).unwrap(),
+    match std::env::var("RELAY_TEST_GPU").as_deref() {
+        Err(_) if IS_ON_LAVAPIPE.get() => Gpu::vulkan_among(true, 0).unwrap(),
+        Ok("vulkan") => Gpu::vulkan_among(false, 0).unwrap(),
+        Ok("lavapipe") => Gpu::vulkan_among(true, 0).unwrap(),
+        Ok(_) => Gpu::cuda(0).unwrap(),
+        Err(_) => Gpu::cuda_with(relay_emulator::library().as_ref(), 0).unwrap(),
     }
 }
 
@@ -43,12 +57,17 @@ fn shape(
     feed_forward: FeedForwardConfig,
     formats: &[Format],
 ) -> Shape {
-    let Projection::Grouped(GroupedConfig { head_width, norms, .. }) = attention.projection else { panic!() };
-    let rope = Rope::plain(
-        1e4,
-        head_width,
-        if norms == HeadNorms::Each { Pairing::Halves } else { Pairing::Neighbours },
-    );
+    let rope = match attention.projection {
+        Projection::Grouped(GroupedConfig { head_width, norms, .. }) => Rope::plain(
+            1e4,
+            head_width,
+            if norms == HeadNorms::Each { Pairing::Halves } else { Pairing::Neighbours },
+        ),
+        Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+            Rope::plain(1e4, latent.rotary_width, Pairing::Neighbours)
+        }
+        _ => panic!("no kernel computes it"),
+    };
     let layers = vec![LayerConfig { attention, feed_forward }];
     let config = Config {
         width,
@@ -228,11 +247,11 @@ fn mixtures_of_experts_are_exact() {
 }
 
 /// Random weights, of which one matrix, vector or bias has been tampered with.
-struct Changed<F>(RandomWeights, &'static str, F);
+struct Changed<S, F>(S, &'static str, F);
 
-impl<F: Fn(&mut [u8]) + Sync> Source for Changed<F> {
+impl<S: Source, F: Fn(&mut [u8]) + Sync> Source for Changed<S, F> {
     fn table(&self, stem: &str) -> Table {
-        self.matrix_of(stem, 0)
+        if stem == self.1 { self.matrix_of(stem, 0) } else { self.0.table(stem) }
     }
 
     fn matrix_of(&self, stem: &str, index: usize) -> Table {

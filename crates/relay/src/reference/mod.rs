@@ -49,7 +49,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     args.device.attach(&model, Work::BlocksAndHead, output)?;
     let within = |free: u64| args.memory.map_or(free / 10 * 9, |size| size.0);
     let on_device =
-        model.device().map(|device| device.memory().free).map_or(0, |free| within(free).min(free));
+        model.device().map(|device| device.memory()[0].free).map_or(0, |free| within(free).min(free));
     let reference = Arc::new(Reference::within(model.clone(), within(free_bytes()), on_device)?);
     let grammars = GrammarCompiler::new(model.clone());
     let (queue, answers) = mpsc::sync_channel(READ_AHEAD);

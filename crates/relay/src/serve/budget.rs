@@ -29,9 +29,9 @@ pub struct Budget {
 
 /// Unlike the machine's own memory, a GPU's cannot be overdrawn.
 struct GpuBudget {
-    bytes: u64,
-    needs: DeviceMemory,
-    /// How many of the model's blocks it takes.
+    /// Each GPU's, with what may be used of it as `free`.
+    each: Vec<DeviceMemory>,
+    /// How many of the model's blocks they take.
     blocks: u16,
 }
 
@@ -41,17 +41,15 @@ impl Budget {
         Budget { bytes, is_binding: given.is_some(), footprint, blocks, context, gpu: None }
     }
 
-    /// `given` then bounds the device's memory, and the machine's share stays within what it has to spare.
+    /// `given` then bounds each GPU's memory, and the machine's share stays within what it has to spare.
     pub fn with_device(self, given: Option<ByteSize>, device: Option<&dyn Device>) -> Budget {
         let Some(device) = device else { return self };
-        let needs = device.memory();
-        let bytes = given.map_or(needs.free / 10 * 9, |size| size.0.min(needs.free));
-        let blocks = (0..self.blocks).filter(|&index| device.takes(Part::Block(index))).count() as u16;
-        Budget {
-            bytes: self.bytes.min(free_bytes() / 2),
-            gpu: Some(GpuBudget { bytes, needs, blocks }),
-            ..self
+        let mut each = device.memory();
+        for DeviceMemory { free, .. } in &mut each {
+            *free = given.map_or(*free / 10 * 9, |size| size.0.min(*free));
         }
+        let blocks = (0..self.blocks).filter(|&index| device.takes(Part::Block(index))).count() as u16;
+        Budget { bytes: self.bytes.min(free_bytes() / 2), gpu: Some(GpuBudget { each, blocks }), ..self }
     }
 
     /// What is needed of the machine's memory. Any of the blocks that a GPU does not take may be among those held.
@@ -62,11 +60,27 @@ impl Budget {
         memory(self.footprint, self.blocks, holding, positions) - u64::from(on_gpu) * block
     }
 
-    /// What is needed of the GPU's memory and what it has, if that is less.
+    /// How many blocks each GPU could hold, with a cache of so many positions.
+    pub fn room_on_gpus(&self, positions: u32) -> Vec<u16> {
+        self.gpu.iter().flat_map(|gpu| &gpu.each).map(|gpu| self.room_on(gpu, positions)).collect()
+    }
+
+    fn room_on(&self, gpu: &DeviceMemory, positions: u32) -> u16 {
+        let blocks =
+            gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, self.footprint, positions);
+        blocks.min(self.blocks.into()) as u16
+    }
+
+    /// What is needed of the GPUs' memory and what they have, if that is too little.
     fn gpu_shortage(&self, holding: Holding, positions: u32) -> Option<[u64; 2]> {
-        let gpu = self.gpu.as_ref()?;
-        let needed = device_memory(gpu.needs, self.footprint, length(holding).min(gpu.blocks), positions);
-        (needed > gpu.bytes).then_some([needed, gpu.bytes])
+        let GpuBudget { each, blocks } = self.gpu.as_ref()?;
+        let (blocks, first) = (length(holding).min(*blocks), &each[0]);
+        let room: usize = each.iter().map(|gpu| usize::from(self.room_on(gpu, positions))).sum();
+        // No block lies across two GPUs, so nearly one's worth may go unused on each but the last.
+        let unused = (each.len() as u64 - 1) * with_cache(first, self.footprint, positions);
+        let needed = device_memory(each, self.footprint, blocks, positions) + unused;
+        (room < blocks.into() || first.free < first.head + first.working)
+            .then(|| [needed, each.iter().map(|gpu| gpu.free).sum()])
     }
 
     /// Chooses what the user has not: the longest span with a useful cache, then the largest cache for it.
@@ -112,11 +126,15 @@ pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u3
     u64::from(length(holding)) * block + u64::from(may_hold_an_end) * footprint.ends + once
 }
 
-/// The most that so many blocks will take of a GPU, with their KV caches, the head and a batch.
-pub fn device_memory(needs: DeviceMemory, footprint: Footprint, blocks: u16, positions: u32) -> u64 {
-    u64::from(blocks) * (needs.block + allocated_positions(positions) * footprint.position)
-        + needs.head
-        + needs.working
+/// The most that so many blocks will take of these GPUs together, with their KV caches, the head and a batch.
+pub fn device_memory(gpus: &[DeviceMemory], footprint: Footprint, blocks: u16, positions: u32) -> u64 {
+    u64::from(blocks) * with_cache(&gpus[0], footprint, positions)
+        + gpus.iter().map(|gpu| gpu.head + gpu.working).sum::<u64>()
+}
+
+/// What one block takes of a GPU.
+fn with_cache(gpu: &DeviceMemory, footprint: Footprint, positions: u32) -> u64 {
+    gpu.block + allocated_positions(positions) * footprint.position
 }
 
 pub fn length(holding: Holding) -> u16 {
@@ -161,6 +179,28 @@ mod tests {
         assert_eq!(size(2550, None, None), None);
     }
 
+    /// A machine of 8 GB, whose GPUs have so many each, and take so many of the 80 blocks.
+    fn with_gpus(gigabytes: &[u64], blocks: u16) -> Budget {
+        let each = gigabytes.iter().enumerate().map(|(index, &gigabytes)| DeviceMemory {
+            free: ByteSize::gb(gigabytes).0,
+            block: 500_000_000,
+            head: if index == 0 { 900_000_000 } else { 0 },
+            working: 600_000_000,
+        });
+        Budget {
+            gpu: Some(GpuBudget { each: each.collect(), blocks }),
+            ..Budget::new(Some(ByteSize::gb(8)), FOOTPRINT, 80, 32_768)
+        }
+    }
+
+    #[test]
+    fn several_gpus_add_up_in_whole_blocks() {
+        let budget = with_gpus(&[24, 12, 1], 80);
+        let (holding, positions) = budget.size(None, None).ok().unwrap();
+        assert_eq!((length(holding), budget.room_on_gpus(positions)), (59, vec![39, 20, 0]));
+        assert!(budget.size(Some(Holding::Any(60)), Some(positions)).is_err());
+    }
+
     #[test]
     fn a_short_context_leaves_room_for_blocks_and_a_long_one_gets_a_cache_that_holds_it() {
         let size = |gigabytes, context| {
@@ -173,9 +213,7 @@ mod tests {
     #[test]
     fn a_gpu_bounds_the_span_and_spares_the_machine_its_blocks() {
         let size = |gpu_gigabytes, gpu_blocks, holding| {
-            let needs = DeviceMemory { free: 0, block: 500_000_000, head: 900_000_000, working: 600_000_000 };
-            let gpu = Some(GpuBudget { bytes: ByteSize::gb(gpu_gigabytes).0, needs, blocks: gpu_blocks });
-            let budget = Budget { gpu, ..Budget::new(Some(ByteSize::gb(8)), FOOTPRINT, 80, 32_768) };
+            let budget = with_gpus(&[gpu_gigabytes], gpu_blocks);
             budget.size(holding, None).ok().map(|(holding, _)| length(holding))
         };
         assert_eq!([24, 140, 1].map(|gigabytes| size(gigabytes, 80, None)), [Some(39), Some(80), None]);

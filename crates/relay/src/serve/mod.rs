@@ -321,16 +321,19 @@ impl Args {
         }
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
         let (model, wanted) = (&node.model, self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)));
-        let size = |device: Option<&dyn Device>| {
+        let budget = |device: Option<&dyn Device>| {
             Budget::new(self.memory, model.footprint(), all.end, model.info().context)
                 .with_device(self.memory, device)
-                .size(wanted, cache_positions)
         };
         if self.span != Some(0) {
-            self.device
-                .attach_if(model, Work::BlocksAndHead, output, |device| size(Some(device)).map(drop))?;
+            let suits = |device: &dyn Device| budget(Some(device)).size(wanted, cache_positions).map(drop);
+            self.device.attach_if(model, Work::Span, output, suits)?;
         }
-        let (holding, cache_positions) = size(model.device())?;
+        let budget = budget(model.device());
+        let (holding, cache_positions) = budget.size(wanted, cache_positions)?;
+        if let Some(device) = model.device() {
+            device.spread(&budget.room_on_gpus(cache_positions));
+        }
         let options = PeerOptions {
             listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
             announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),

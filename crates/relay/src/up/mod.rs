@@ -130,8 +130,9 @@ impl Args {
     fn share_device(&mut self, model: &Model, span: u16, output: Output) -> anyhow::Result<()> {
         let (peers, given) = (self.peers, self.capacity.cache_positions);
         let largest_cache = |device: &dyn Device| {
-            let needs = device.memory();
-            let each = |positions| PROCESS_BYTES + device_memory(needs, model.footprint(), span, positions);
+            let needs = device.memory()[0];
+            let each =
+                |positions| PROCESS_BYTES + device_memory(&[needs], model.footprint(), span, positions);
             let mut choices = given.map_or(LEAST_POSITIONS..=MOST_POSITIONS, |given| given..=given);
             choices.rfind(|&positions| u64::from(peers) * each(positions) <= needs.free).ok_or_else(|| {
                 let (peers, free) = (count(peers, "peer"), ByteSize(needs.free).display().si());
@@ -141,7 +142,10 @@ impl Args {
         self.device
             .attach_if(model, Work::BlocksAndHead, output, |device| largest_cache(device).map(drop))?;
         match model.device() {
-            Some(device) => self.capacity.cache_positions = Some(largest_cache(device)?),
+            Some(device) => {
+                self.capacity.cache_positions = Some(largest_cache(device)?);
+                self.device.device = self.device.device.first();
+            }
             None => self.device.device = Choice::Cpu,
         }
         Ok(())

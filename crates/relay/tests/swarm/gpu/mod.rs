@@ -1,6 +1,8 @@
 //! Peers and clients on a GPU. The emulator stands in for NVIDIA's driver, and runs the PTX that the binary embeds.
 
 mod models;
+mod several;
+mod vulkan;
 
 use std::process::Command;
 use std::{fs, thread};
@@ -15,6 +17,7 @@ use crate::tiny::{Gguf, Q4_1, Q4_K, number};
 const GPU: &str = "Emulated GPU";
 /// So that a fault lands in the middle of an answer.
 const SLOW: &str = "--step-ms 10";
+const SOFTWARE_VULKAN: &str = "RELAY_TEST_SOFTWARE_VULKAN";
 const ONE_TOKEN: &str = r#"{"prompt":[1],"max_tokens":1}"#;
 
 /// A machine with a GPU, and a model on its disk.
@@ -38,6 +41,7 @@ impl Machine {
         let mut command = relay(&format!("{args} --model {} --log relay_gpu=debug,relay=warn", self.model));
         command
             .env("NO_COLOR", "1")
+            .env(SOFTWARE_VULKAN, "1")
             .env("LD_LIBRARY_PATH", self.dir.path())
             .env("EMULATOR_FAULT", self.dir.path().join("fault"));
         command

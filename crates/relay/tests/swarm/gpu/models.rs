@@ -29,7 +29,12 @@ pub fn llama() -> Gguf {
     dense("llama", mix(Q4_K, Q6_K))
 }
 
-pub fn every_family() -> [(&'static str, Gguf); 7] {
+/// Its blocks have the format of its head, so that a driver has the least to compile.
+pub fn llama_in_one_format() -> Gguf {
+    dense("llama", [Q6_K; 7])
+}
+
+pub fn every_family() -> [(&'static str, Gguf); 8] {
     let mistral = set(dense("llama", mix(Q5_K, Q6_K)), "attention.sliding_window", number(24));
     let qwen3 = |architecture, formats| {
         with_vectors(dense(architecture, formats), &[("attn_q_norm", 64), ("attn_k_norm", 64)])
@@ -42,6 +47,7 @@ pub fn every_family() -> [(&'static str, Gguf); 7] {
         ("qwen3", qwen3("qwen3", [Q6_K; 7])),
         ("qwen3-moe", with_experts(qwen3("qwen3moe", mix(Q4_K, Q6_K)), [Q4_K, Q4_K, Q6_K])),
         ("gpt-oss", gpt_oss()),
+        ("deepseek", deepseek()),
     ]
 }
 
@@ -56,6 +62,46 @@ fn gpt_oss() -> Gguf {
         with_biases(gguf, &attention),
         &["ffn_gate_inp", "ffn_gate_exps", "ffn_up_exps", "ffn_down_exps"],
     )
+}
+
+/// Its first block is dense. Its four heads have 32 dimensions that RoPE leaves alone and 16 that it turns.
+fn deepseek() -> Gguf {
+    let [dense, mut gguf] = [(); 2].map(|()| dense("deepseek2", mix(Q4_K, Q6_K)));
+    gguf = with_experts(gguf, [Q4_K, Q4_K, Q6_K]);
+    for block in 0..BLOCKS {
+        for stem in ["attn_q", "attn_k", "attn_v"] {
+            gguf.tensors.remove(&format!("blk.{block}.{stem}.weight"));
+        }
+        let mut add = |stem, format, shape: &[u64]| gguf.add(&format!("blk.{block}.{stem}"), format, shape);
+        add("attn_q_a", Q4_K, &[256, 96]);
+        add("attn_q_b", Q8_0, &[96, 4 * 48]);
+        add("attn_kv_a_mqa", Q4_K, &[256, 64 + 16]);
+        add("attn_k_b", Q5_0, &[32, 64, 4]);
+        add("attn_v_b", Q8_0, &[64, 64, 4]);
+        for stem in ["ffn_gate_shexp", "ffn_up_shexp", "ffn_down_shexp"] {
+            add(stem, Q4_K, &[256, 256]);
+        }
+        add("exp_probs_b", F32, &[EXPERTS]);
+        let corrections = gguf.tensors.remove(&format!("blk.{block}.exp_probs_b.weight")).unwrap();
+        gguf.tensors.insert(format!("blk.{block}.exp_probs_b.bias"), corrections);
+    }
+    let is_first_network = |name: &String| name.starts_with("blk.0.ffn_") || name.starts_with("blk.0.exp_");
+    gguf.tensors.retain(|name, _| !is_first_network(name));
+    gguf.tensors.extend(dense.tensors.into_iter().filter(|(name, _)| is_first_network(name)));
+    let settings = [
+        ("attention.q_lora_rank", 96),
+        ("attention.kv_lora_rank", 64),
+        ("attention.key_length_mla", 48),
+        ("attention.value_length_mla", 64),
+        ("rope.dimension_count", 16),
+        ("leading_dense_block_count", 1),
+        ("expert_shared_count", 1),
+        ("expert_gating_func", 2),
+        ("expert_group_count", 2),
+        ("expert_group_used_count", 1),
+    ];
+    let gguf = settings.into_iter().fold(gguf, |gguf, (setting, value)| set(gguf, setting, number(value)));
+    with_vectors(gguf, &[("attn_q_a_norm", 96), ("attn_kv_a_norm", 64)])
 }
 
 fn dense(architecture: &str, formats: [Format; 7]) -> Gguf {

@@ -1,0 +1,38 @@
+// What kernels/ needs beyond CUDA C. vulkan/dialect.h has the same names.
+typedef unsigned char u8;
+typedef unsigned short u16;
+typedef unsigned u32;
+typedef long long i64;
+
+#define FN static __device__ __forceinline__
+// Each kernel takes one struct, `a`, of which src/arguments.rs has a copy.
+#define KERNEL(name, threads, Args) extern "C" __global__ void __launch_bounds__(threads) name(const Args a)
+#define UNROLL(turns) _Pragma(TEXT(unroll turns))
+#define TEXT(words) #words
+// An unrolled loop, so that the arrays that it indexes stay in registers.
+#define FOR(i, n) _Pragma("unroll") for (int i = 0; i < (n); i++)
+
+// Adds one to a counter in shared memory, and gives what it was.
+#define COUNT_UP(counter) atomicAdd(&(counter), 1)
+
+// For whole warps that have nothing more to do but their part in exchanges.
+#define MAY_LEAVE(condition) if (condition) return
+
+// The most floats that a kernel stages in shared memory.
+static const int STAGED = 8192;
+
+// Only for memory that the running kernel does not write.
+template <class T> FN T load(const T* at) { return __ldg(at); }
+template <class T> FN T exchange(T value, int lane_mask) { return __shfl_xor_sync(~0u, value, lane_mask); }
+
+FN float widen(u16 half) {
+    float value;
+    asm("cvt.f32.f16 %0, %1;" : "=f"(value) : "h"(half));
+    return value;
+}
+
+FN u16 narrow(float value) {
+    u16 half;
+    asm("cvt.rn.f16.f32 %0, %1;" : "=h"(half) : "f"(value));
+    return half;
+}

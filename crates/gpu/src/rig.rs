@@ -1,0 +1,101 @@
+//! Several GPUs of one machine as one [`Device`]. Each has some consecutive blocks with their KV pages, and the first has the head.
+
+use crate::{Backend, Result};
+use relay_model::Part;
+use relay_model::device::{Device, DeviceLane, DeviceMemory, DeviceWeights, Source};
+use std::cmp::Reverse;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+/// One or more GPUs that are ready for the same model.
+#[derive(Debug)]
+pub struct Rig {
+    /// The largest first.
+    gpus: Vec<Backend>,
+    name: String,
+    /// A ring of places for blocks, and the GPU of each. Blocks go round it in their order, so no two of a span that fits have
+    /// the same place, wherever it begins. A block never changes its GPU, so its caches outlast any move of the span.
+    places: OnceLock<Vec<usize>>,
+}
+
+/// A block's weights, and whose they are.
+struct Placed {
+    gpu: usize,
+    weights: DeviceWeights,
+}
+
+impl Rig {
+    /// # Panics
+    /// If there are no `gpus`.
+    pub fn new(mut gpus: Vec<Backend>) -> Rig {
+        assert!(!gpus.is_empty(), "a rig has a GPU");
+        gpus.sort_by_key(|gpu| Reverse(gpu.memory()[0].free));
+        let names = gpus.chunk_by(|a, b| a.name() == b.name()).map(|alike| match alike {
+            [one] => one.name().to_owned(),
+            _ => format!("{} × {}", alike.len(), alike[0].name()),
+        });
+        Rig { name: Vec::from_iter(names).join(" + "), gpus, places: OnceLock::new() }
+    }
+
+    fn gpu_of(&self, block: u16) -> usize {
+        let places = self.places.get_or_init(|| vec![0]);
+        places[(0..block).filter(|&earlier| self.takes(Part::Block(earlier))).count() % places.len()]
+    }
+}
+
+impl Device for Rig {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn takes(&self, part: Part) -> bool {
+        self.gpus[0].takes(part)
+    }
+
+    fn memory(&self) -> Vec<DeviceMemory> {
+        let mut all = Vec::from_iter(self.gpus.iter().flat_map(Backend::memory));
+        all[1..].iter_mut().for_each(|memory| memory.head = 0);
+        all
+    }
+
+    fn spread(&self, room: &[u16]) {
+        let places = Vec::from_iter((0..).zip(room).flat_map(|(gpu, &blocks)| vec![gpu; blocks.into()]));
+        if !places.is_empty() {
+            self.places.set(places).expect("no block has been placed yet");
+        }
+    }
+
+    fn call_cost(&self) -> Duration {
+        self.gpus[0].call_cost()
+    }
+
+    fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights> {
+        let gpu = self.gpu_of(index);
+        tracing::debug!(block = index, gpu, "placed");
+        Ok(Box::new(Placed { gpu, weights: self.gpus[gpu].load_block(index, source)? }))
+    }
+
+    fn load_head(&self, norm: &[f32], source: &dyn Source, stem: &str) -> Result<DeviceWeights> {
+        self.gpus[0].load_head(norm, source, stem)
+    }
+
+    /// Rows pass from one GPU to the next through the machine's memory.
+    fn forward(&self, blocks: &[&DeviceWeights], lanes: &mut [DeviceLane<'_>]) -> Result<()> {
+        let blocks = blocks.iter().map(|block| block.downcast_ref::<Placed>().expect("it was loaded here"));
+        let mut first = 0;
+        for run in Vec::from_iter(blocks).chunk_by(|a, b| a.gpu == b.gpu) {
+            let mut in_run = Vec::from_iter(lanes.iter_mut().map(|DeviceLane { caches, rows }| DeviceLane {
+                caches: caches[first..][..run.len()].iter_mut().map(|cache| &mut **cache).collect(),
+                rows,
+            }));
+            self.gpus[run[0].gpu]
+                .forward(&Vec::from_iter(run.iter().map(|block| &block.weights)), &mut in_run)?;
+            first += run.len();
+        }
+        Ok(())
+    }
+
+    fn logits(&self, head: &DeviceWeights, rows: &[f32]) -> Result<Vec<f32>> {
+        self.gpus[0].logits(head, rows)
+    }
+}

@@ -1,0 +1,31 @@
+//! Some of the tests again, on Vulkan. Together they reach every kernel. scripts/test installs the driver, from Debian's
+//! `mesa-vulkan-drivers`.
+
+use super::*;
+
+fn on_lavapipe(tests: &[fn()]) {
+    IS_ON_LAVAPIPE.set(true);
+    tests.iter().for_each(|test| test());
+}
+
+#[test]
+fn every_format_is_exact() {
+    on_lavapipe(&[every_format_gives_the_known_answers_in_every_tiling]);
+}
+
+#[test]
+fn experts_and_latents_are_exact() {
+    on_lavapipe(&[
+        mixtures_of_experts_are_exact,
+        latent::latent_attention_is_exact_however_its_matrices_are_stored,
+        sparse::rows_that_choose_are_exact_beside_rows_that_see_all,
+    ]);
+}
+
+#[test]
+fn pages_are_copied_and_nothing_hides_what_is_not_finite() {
+    on_lavapipe(&[
+        forks_share_pages_until_they_write_and_freed_pages_serve_again,
+        what_is_not_finite_or_overflows_spoils_the_same_rows,
+    ]);
+}

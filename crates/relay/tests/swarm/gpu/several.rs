@@ -1,0 +1,51 @@
+//! One peer on all of a machine's GPUs.
+
+use super::*;
+
+/// The bytes of a GPU that has room for `blocks` with a full cache, and for no more.
+fn room_for(machine: &Machine, blocks: u16) -> u64 {
+    let (offer, _) = machine.offer(&format!("--cache-positions 65536 --span {blocks}"), 1 << 30);
+    offer["memory_bytes"].as_u64().unwrap() / 9 * 10 + (1 << 20)
+}
+
+fn serve(machine: &Machine, swarm: &Swarm, gpus: &[u64], flags: &str) -> Node {
+    let mut command =
+        machine.relay(&format!("serve --join {} {SLOW} --cache-positions 65536 {flags}", swarm.join));
+    let gpus = Vec::from_iter(gpus.iter().map(u64::to_string)).join(",");
+    let mut node = Node::of(Process::start(command.env("EMULATOR_MEMORY", gpus)));
+    node.process.until_event("serving");
+    swarm.until_listed(&node);
+    node
+}
+
+#[test]
+fn a_span_too_long_for_either_gpu_lies_across_both_and_fails_over_when_one_is_lost() {
+    let machine = Machine::with(&models::llama());
+    let mut swarm = Swarm::of(machine.model, SLOW);
+    let mut peer = serve(&machine, &swarm, &[room_for(&machine, 1), room_for(&machine, 2)], "");
+    assert_eq!(devices(&swarm.join), ["2 × Emulated GPU"]);
+
+    let [mut first, mut second] = [70, 3].map(|prompt| swarm.generate(prompt, 150));
+    first.take_tokens(10);
+    second.take_tokens(10);
+    ["block=0 gpu=0", "block=1 gpu=0", "block=2 gpu=1"].iter().for_each(|it| expect_said(&peer.process, it));
+    machine.suffer("lost on 0");
+    peer.process.expect_error(1, &["Emulated GPU failed"]);
+    let _cpu = swarm.serve("--blocks 0..3");
+    first.finish();
+    second.finish();
+}
+
+#[test]
+fn a_gpu_that_is_faulty_or_not_named_is_left_out() {
+    let machine = Machine::with(&models::llama());
+    let (swarm, gpus) = (Swarm::of(machine.model, SLOW), [room_for(&machine, 1), room_for(&machine, 2)]);
+    let span_of = |peer: &mut Node| {
+        peer.process.said().iter().find(|line| line.is("offer")).unwrap().json["span"].clone()
+    };
+    assert_eq!(span_of(&mut serve(&machine, &swarm, &gpus, "--device cuda:1")), 2);
+    machine.suffer("inexact on 1");
+    let mut peer = serve(&machine, &swarm, &gpus, "");
+    assert_eq!(span_of(&mut peer), 1);
+    expect_said(&peer.process, "leaving out cuda:1: Emulated GPU's arithmetic is wrong");
+}

@@ -1,0 +1,40 @@
+//! `--device vulkan`, on lavapipe: Mesa's driver that computes on the CPU.
+
+use super::*;
+
+#[test]
+fn a_vulkan_peer_and_a_cpu_peer_replace_each_other_in_mid_answer() {
+    let machine = Machine::with(&models::llama_in_one_format());
+    let mut swarm = Swarm::of(machine.model, SLOW);
+    let mut peer = machine.serve(&swarm, "--blocks 0..1 --device vulkan");
+    assert!(devices(&swarm.join)[0].as_str().unwrap().starts_with("llvmpipe"));
+    let _rest = swarm.serve("--blocks 1..3");
+
+    let mut session = swarm.generate(20, 150);
+    for device in ["cpu", "vulkan:0"] {
+        session.take_tokens(20);
+        peer.process.kill();
+        peer = machine.serve(&swarm, &format!("--blocks 0..1 --device {device}"));
+        session.until_through(&peer);
+    }
+    session.finish();
+    expect_said(&peer.process, "span blocks=1 sessions=1 rows=1 kv_pages=3");
+}
+
+#[test]
+fn vulkan_is_never_automatic_and_refuses_a_driver_that_only_imitates_a_gpu() {
+    let machine = Machine::with(&models::llama());
+    machine.suffer("absent");
+    assert_eq!(machine.offer("", 1 << 30).0["device"], "CPU");
+
+    let refusal = |flags: &str, drivers: &str, words: &[&str]| {
+        let mut command = machine.relay(&format!("serve {flags}"));
+        // This machine may have a real GPU too.
+        command.env_remove(SOFTWARE_VULKAN).env("VK_LOADER_DRIVERS_SELECT", drivers);
+        Process::start(&mut command).expect_error(1, words);
+    };
+    refusal("--device vulkan", "lvp*", &["llvmpipe", "imitates a GPU on the CPU", "--device cpu"]);
+    refusal("--device vulkan", "none", &["there is no Vulkan driver"]);
+    Process::start(&mut machine.relay("serve --device vulkan:1"))
+        .expect_error(1, &["no such GPU", "vulkan:0 is llvmpipe"]);
+}
