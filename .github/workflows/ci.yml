@@ -21,6 +21,7 @@ jobs:
           packages: iproute2 nftables
       # The tests of home routers make user namespaces, which Ubuntu's runners forbid by default.
       - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
+      - run: sudo apt-get update && sudo apt-get install -y mesa-vulkan-drivers
       - run: scripts/test
 
   # On a runner with few cores this runs only the cheap scenarios.
