@@ -23,6 +23,7 @@ Read these first, in this order.
 | | decided |
 | --- | --- |
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
+| [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
@@ -80,6 +81,8 @@ Read these first, in this order.
 | [recurrent-state](recurrent-state.md) | Qwen3.5's state is a log that only grows, so it can be cut back anywhere; what that costs |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
+| [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [cold-steps](cold-steps.md) | huge pages for KV caches, and kernels that fetch ahead for each other |
