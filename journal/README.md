@@ -53,6 +53,7 @@ Read these first, in this order.
 | | decided |
 | --- | --- |
 | [network](network.md) | how libp2p is driven |
+| [detours](detours.md) | links are kept, and relayed peers pass circuits on, when no relay is left |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
 | [slow-start](slow-start.md) | on Linux, a socket has Reno until its first loss or long queue, since HyStart made replays crawl |
@@ -88,6 +89,9 @@ Read these first, in this order.
 | [cold-steps](cold-steps.md) | huge pages for KV caches, and kernels that fetch ahead for each other |
 | [codebooks](codebooks.md) | IQ2 and IQ3 stay as small as their files, and are looked up at each multiplication |
 | [gpu](gpu.md) | embedded PTX with the bits of the CPU, a span to a call, and an interpreter in place of the driver for tests |
+| [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
+| [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
+| [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 
@@ -102,6 +106,7 @@ Read these first, in this order.
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
+| [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
 | [key-order](key-order.md) | a call's arguments may come in any order |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |

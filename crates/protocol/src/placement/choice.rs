@@ -19,6 +19,8 @@ const BUSY_MOVE_GAIN: f32 = 6.0;
 const SHORTAGE_WORTH: f32 = 4.0;
 /// About one peer in this many has joined too recently for the DHT to show it.
 const UNSEEN_ONE_IN: usize = 100;
+/// Where one peer sees a reason to move, about one in this many may have an intent that the DHT has yet to show.
+const MOVING_ONE_IN: usize = 8;
 
 /// What a peer knows when it chooses.
 pub(super) struct Situation<'a> {
@@ -32,15 +34,6 @@ pub(super) struct Situation<'a> {
     pub is_regional: bool,
     /// Whether `others` comes from the DHT alone, and so lacks the latest choices.
     pub is_stale: bool,
-}
-
-/// What a move was worth when its peer began to drain.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Grounds {
-    /// The peer's sessions then. Draining sends them away, and must not change what it aims for.
-    pub replicas: usize,
-    /// The most that its own span may come to be worth.
-    most_own_worth: f32,
 }
 
 /// What to make of other peers' intents.
@@ -86,7 +79,12 @@ impl<'a> Situation<'a> {
             return self.slide(Intents::MayComeTrue);
         }
         let coverage = self.coverage(Intents::MayComeTrue);
-        Some(coverage.best(self.me.span.len(), rng))
+        let len = self.me.span.len();
+        // Intents take long to show in the DHT. If all who see a gap chose the worst, one would be closed in that time.
+        let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
+        Some(coverage.best(len, rng))
+            .filter(|&best| self.is_worth_moving(&coverage, best))
+            .map(|best| if rivals > 1 { self.best_after_rivals(len, rivals, rng) } else { best })
             .filter(|&best| self.is_worth_moving(&coverage, best))
             .filter(|&best| step.is_none() || self.keeps_two_chains(best))
     }
@@ -104,19 +102,6 @@ impl<'a> Situation<'a> {
         [Intents::LowerIdsWin, Intents::Ignored]
             .iter()
             .all(|&it| self.is_worth_moving(&self.coverage(it), target))
-    }
-
-    /// The grounds on which this peer begins to drain for `target`.
-    pub fn grounds(&self, target: Span) -> Grounds {
-        let coverage = self.coverage(Intents::Ignored);
-        let most_own_worth =
-            (RECHOOSE_GAIN * coverage.worth(self.me.span)).max(coverage.worth(target) / IDLE_MOVE_GAIN);
-        Grounds { replicas: self.replicas, most_own_worth }
-    }
-
-    /// Whether this peer's blocks have since become so thin that it would not leave them now, even if it were idle.
-    pub fn has_lost(&self, grounds: Grounds) -> bool {
-        self.coverage(Intents::Ignored).worth(self.me.span) > grounds.most_own_worth
     }
 
     /// Whether each of this peer's blocks has another serving holder.

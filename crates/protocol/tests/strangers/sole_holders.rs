@@ -144,13 +144,20 @@ fn a_session_that_must_always_be_verified_never_falls_back() {
 fn a_liar_in_the_other_blocks_changes_neither_tokens_nor_activations() {
     let middle = Span::new(4, 6);
     for (spans, liars, sole) in [
-        (&[FRONT, FRONT, BACK][..], FRONT, BACK),
-        (&[FRONT, BACK, BACK], BACK, FRONT),
-        (&[ALL, FRONT], FRONT, BACK),
-        (&[ALL, FRONT, Span::new(6, 8)], Span::new(6, 8), middle),
+        (&[FRONT, BACK][..], FRONT, BACK),
+        (&[FRONT, BACK], BACK, FRONT),
+        (&[ALL], FRONT, BACK),
+        (&[ALL, FRONT], Span::new(6, 8), middle),
     ] {
         for request in [by_default(), Request::tap(vec![1; 40], 8).verifying(Verify::WherePossible)] {
-            let answer = ask(&mut with_liar(spans, liars), request, &[FORGES]);
+            // A third holder of the liar's blocks comes only once the liar has been chosen, since it might be drawn in its place.
+            let mut third = Some(node(20));
+            let answer = ask_while(&mut with_liar(spans, liars), request, &[FORGES], |swarm, _, envelope| {
+                if let Some(id) = third.take_if(|_| envelope.to == LIAR && envelope.opening().is_some()) {
+                    join(swarm, id, liars);
+                }
+                true
+            });
             answer.is_right_but_for(&[sole]);
             assert!(answer.replicas.values().any(|it| it.0 == LIAR), "the liar had no chance");
         }
