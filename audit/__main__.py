@@ -34,6 +34,8 @@ def main():
         print(f"NOT RUN: this needs Linux's namespaces, `ip`, `nft`, `unshare` and `nsenter`: {reason}")
         return 3
     options.relay = os.path.abspath(options.relay or build())
+    if options.draft:
+        os.environ["RELAY_DRAFT"] = options.draft
     if not options.judge and NEED_SMOLLM2 & {name for name, _ in options.runs}:
         os.environ["SMOLLM2"] = os.path.abspath(os.environ.get("SMOLLM2") or fetch_smollm2())
     if not options.judge and NEED_CRYPTOGRAPHY & {name for name, _ in options.runs}:
@@ -65,6 +67,7 @@ def parse_arguments():
         default=max(1, len(os.sched_getaffinity(0)) // 3),
         help="worlds at once (default: a third of the cores)",
     )
+    parser.add_argument("--draft", help="the clients' drafter: `lookup`, `none`, or a model such as seeded:2 (default: theirs)")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the records (default: in runs/)")
     parser.add_argument("--only", type=lambda text: text.split(","), help="count only these promises, such as B3,3")
     parser.add_argument("--judge", action="store_true", help="run nothing, and judge the records in --out again")

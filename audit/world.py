@@ -475,6 +475,7 @@ class World:
                 s["text"] += event.get("text") or ""
             elif event["event"] == "done":
                 s["outcome"], s["digest"], s["ended"] = "done", event["digest"], at
+                s["trips"] = {k: event[k] for k in ("trips", "rows") if k in event}
             elif event["event"] == "error":
                 s["outcome"], s["message"], s["ended"] = event["code"], event["message"], at
             else:
@@ -606,6 +607,7 @@ class World:
                             host=gateway.host,
                             open=float(figures["relay_gateway_open_sessions"]),
                             stalled=float(figures["relay_gateway_stalled_sessions"]),
+                            trips={k: int(figures.get(f"relay_gateway_{k}_total", 0)) for k in ("trips", "trip_tokens", "trip_rows")},
                         )
                     )
 
@@ -619,6 +621,7 @@ class World:
                 blocks=self.n,
                 end=end,
                 flags=self.flags,
+                draft=os.environ.get("RELAY_DRAFT"),
                 nodes=[n.facts for n in self.nodes],
                 sessions=self.sessions,
                 cuts=self.cuts,

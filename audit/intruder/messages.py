@@ -60,7 +60,7 @@ def model_in(hello):
 
 def idle_load(cache):
     """That of a peer which is far quicker than any honest one."""
-    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 5)
+    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 7)
 
 
 def advert(signer, model, address, span, state=SERVING, id=None, cache=200_000):
@@ -87,7 +87,7 @@ def gossip(adverts, as_down=False):
 
 
 def demand(length, rank=0):
-    return numbers(length, length, 100.0, rank, 1e6, 0)
+    return numbers(length, length, 100.0, 1.0, rank, 1e6, 0)
 
 
 def spec(model, span, session, length, urgency, parent=None):
@@ -111,8 +111,8 @@ def source_in(spec):
             at = take_numbers(spec, at + 1, 4)[1]
         # To the last byte of the tap.
         at = take_varint(spec, at + 2)[1] - 1 if spec[at + 1] else at + 1
-    # The role, the class and the demand, which has two floats.
-    at = take_numbers(spec, at + 1, 4)[1] + 4
+    # The role, the class and the demand, which has three floats.
+    at = take_numbers(spec, at + 1, 4)[1] + 8
     at = take_varint(spec, take_varint(spec, at)[1] + 4)[1]
     if not spec[at]:
         return None

@@ -6,6 +6,7 @@ Where the truth is in doubt, the software gets the benefit. In this package `v` 
 from verdict import Verdict
 
 from .coverage import judge_coverage
+from .drafts import judge_drafts
 from .forgeries import forgeries
 from .limits import FOREVER
 from .members import judge_members
@@ -42,6 +43,7 @@ def judge(record):
             judge_notices(v, truth, s, stop, asleep)
             judge_reports(v, truth, s, stop, asleep)
             judge_routes(v, truth, s, asleep)
+    judge_drafts(v, record)
     judge_reuse(v, truth)
     judge_members(v, truth)
     if truth.story:
