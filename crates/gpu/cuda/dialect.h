@@ -18,6 +18,9 @@ typedef long long i64;
 // For whole warps that have nothing more to do but their part in exchanges.
 #define MAY_LEAVE(condition) if (condition) return
 
+// An element that a whole block reads, of an array that may be null. Never use it in a branch on that. `spare` is any other pointer.
+#define ELEMENT_OR(array, index, otherwise, spare) ((array) != nullptr ? (array)[index] : (otherwise))
+
 // The most floats that a kernel stages in shared memory.
 static const int STAGED = 8192;
 

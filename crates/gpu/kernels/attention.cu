@@ -147,11 +147,12 @@ KERNEL(weigh, 256, AttendArgs) {
         total = total * decays[page * step] + w.x + w.y + w.z + w.w;
     }
     FOR(i, 16) peak = fmaxf(peak, peaks[i][lane]);
-    float sink = a.sinks != nullptr ? bounded(a.sinks[query.head], MOST_ATTENDED) * LOG2_E : LOWEST, highest = fmaxf(peak, sink);
+    float given = ELEMENT_OR(a.sinks, query.head, 0.0f, a.tasks);
+    float sink = a.sinks != nullptr ? bounded(given, MOST_ATTENDED) * LOG2_E : LOWEST, highest = fmaxf(peak, sink);
     FOR(i, 4) highest = fmaxf(highest, exchange(highest, 1 << i));
     float decay = power_of_two(peak - highest);
     total = sum_lanes(total * decay);
-    if (a.sinks != nullptr) total = total + (is_number(a.sinks[query.head]) ? power_of_two(sink - highest) : NOT_A_NUMBER);
+    if (a.sinks != nullptr) total = total + (is_number(given) ? power_of_two(sink - highest) : NOT_A_NUMBER);
     if (THREAD < 16) a.shares[((BLOCK_X * a.h.kv_heads + BLOCK_Z) * QUERIES + BLOCK_Y) * 16 + lane] = decay / total;
 }
 

@@ -19,7 +19,7 @@ struct LinearArgs {
     u32 levels[4];  // the signed byte that each four-bit code stands for
 };
 
-FN int matrix_of_row(LinearArgs a, int row) { return a.experts != nullptr ? a.experts[row / 8] : BLOCK_Z; }
+FN int matrix_of_row(LinearArgs a, int row) { return ELEMENT_OR(a.experts, row / 8, BLOCK_Z, a.weights); }
 FN u8* weights_of(LinearArgs a, int matrix) { return (u8*)a.weights + matrix * a.expert_bytes; }
 FN int first_input_row(LinearArgs a) { return BLOCK_Z * ((a.rows + 7) & ~7); }
 

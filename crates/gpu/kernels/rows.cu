@@ -82,7 +82,7 @@ FN float scale_of_row(RowArgs a, float* row) {
 
 // The grid of these two is [rows].
 KERNEL(normalise, 1024, RowArgs) {
-    int source = a.sources != nullptr ? a.sources[BLOCK_X] : BLOCK_X;
+    int source = ELEMENT_OR(a.sources, BLOCK_X, BLOCK_X, a.inputs);
     if (source < 0) return;
     float* row = a.inputs + (i64)source * a.stride;
     float scale = scale_of_row(a, row);
@@ -98,7 +98,7 @@ KERNEL(normalise_in_place, 1024, RowArgs) {
 
 // The grid of the rest is [rows][superblocks / 4][heads].
 FN void elementwise(RowArgs a, int function) {
-    if (a.sources != nullptr && a.sources[BLOCK_X] < 0) return;
+    if (ELEMENT_OR(a.sources, BLOCK_X, 0, a.inputs) < 0) return;
     write_superblocks(a, function, a.inputs + (i64)BLOCK_X * a.stride + BLOCK_Z * a.head_stride, 0.0f, BLOCK_Y * 4);
 }
 

@@ -39,6 +39,15 @@ static uint3 threadIdx, blockIdx;
     return old;
 }
 
+// Lavapipe 26 makes a read that is the same for all threads even in a branch that none takes, so its address must be sound.
+#define ELEMENT_OR(array, index, otherwise, spare) element_or(array, index, otherwise, (int*)(spare))
+int element_or(int* array, int index, int otherwise, int* spare) {
+    return select(array != nullptr, *(array != nullptr ? array + index : spare), otherwise);
+}
+real element_or(real* array, int index, real otherwise, int* spare) {
+    return __uint_as_float(uint(element_or((int*)array, index, int(otherwise.bits), spare)));
+}
+
 // Some drivers have only 32 KB of shared memory.
 static const int STAGED = 4096;
 
