@@ -24,19 +24,21 @@ A prototype showed that the CPU's bits can be had all the same. It saw lavapipe 
 
 ## What was checked
 
-All on lavapipe 22.3, which does not fuse, and so runs every `fma` in integers.
+On lavapipe 22.3, as CI has it, where the probe finds that `fma` is split. The first item also on 26.2, where it finds that subnormals are flushed.
 
 - Every test of the crate passes with `RELAY_TEST_GPU=lavapipe`. CI repeats six, which together reach every kernel.
 - With no trust at all, none of 1,048,576 cases of any operation is wrong.
 - A Vulkan peer is killed in mid-answer for a CPU peer, and that for a Vulkan peer, and the answer is the reference's.
 - `spirv-val` accepts every module, and Khronos' validation layer 1.3.239 had no complaint in the test of forked pages.
 
-**Not checked:** any GPU, a driver that fuses or that flushes, a device that is lost or full, Windows, and all speed. The choice among the three
+**Not checked:** any GPU, a driver that earns all three trusts, a device that is lost or full, Windows, and all speed. The choice among the three
 products is a guess. An H200 was asked for, and none was free.
 
 ## Wrong guesses
 
 - SPIR-V 1.5 seemed safe under Vulkan 1.3. Mesa 22 refused every module but the probe, with no reason given, and takes them all as 1.3. The
   likely cause is `OpCopyLogical`, which only those had.
+- The first kernels ran on lavapipe 22 and crashed 26, which makes a read that all threads share even in a branch that none takes, and so read through
+  null. Choosing a spare address within that branch did not help, since the compiler knows the condition there. `ELEMENT_OR` reads outside it.
 - The validation layer takes a pointer to bytes in push constants for a byte in push constants. Those fields are now other pointers.
 - Attention's one struct of arguments had 136 bytes, and Vulkan promises 128. It is now two.
