@@ -324,7 +324,7 @@ impl ActivationLog {
 
     /// Lets the log grow up to `limit`, for a session that continues an earlier one.
     pub fn set_limit(&mut self, limit: u32) {
-        self.bounds.end = limit;
+        (self.bounds.end, self.step) = (limit, Step::Single);
     }
 
     /// Frees the committed rows before `position`, or puts that off until half of all rows can go, which keeps a long replay
