@@ -83,6 +83,7 @@ Read these first, in this order.
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
+| [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |

@@ -1,0 +1,61 @@
+# Several exact tokens from one trip
+
+**Decision.** The client streams a drafter's guesses behind each token, the ring's last hop judges them, and a correction is its own rollback. A draft is sent if its chance
+outweighs the price that its hops quote, as far as it may be wasted. Slow sessions bid more. [drafter.md](drafter.md) has the drafters, and [sampler.md](sampler.md) the sampler.
+
+## The problem
+
+With one token a trip the main job cannot go below 246 ms, and it was at about 320. The sampler is deterministic, so a guess that proves right gives the very row that the token would have.
+
+## The seams
+
+A log got a commit point and a cut back to any position, and one predicate now says what a step is. `scripts/same-histories` showed 403 of 403 histories unchanged by that.
+A session's `pace_ms` is the time of a trip, which deadlines and admission read. Growth, downlinks and saved inputs read the time of a token, by way of `tokens_per_trip`.
+
+## The rules, and why
+
+| rule | the other way |
+| --- | --- |
+| Only a committed row replaces a draft. | If any other prefix did, a hop could send a forged draft downstream, replace it, and leave. Its successor's true row would then seem to vouch for the forgery. |
+| Vouching reaches the furthest draft that a hop has ever had, and no draft confirms a committed row. | Dropping a hop's drafts when its source changes does not reach the hops further on, which have computed from them. |
+| Rows carry one byte, the number of drafts up to their end. | A position and a prefix, as in the prototype. The running hash already shows whether the receiver's drafts are the sender's. |
+| `Commit` is a message of its own, sent before a spec or a close. | Two prefixes in each spec, which sessions without drafts would pay for, and which a `Close` would lack. |
+| The last hop drops a draft that its pick refutes, before computing it. | Sending every output to the client. It still does where no ring is closed, and the client judges. |
+| Bridges carry no drafts, and a bridged or traced session makes none. | Drafts in the client's saved rows. Those under way are committed by the polls that a cut brings anyway. |
+| A replica computes drafts within a credit: two wrong ones for each committed row. | Refusing drafts while a peer's price is high. Honest drafts that are under way would stall until a poll. |
+| A guess is believed as far as the drafter's recent ones have proved right. | Believing its confidence. One that is sure and always wrong would then use all its credit, for ever. |
+
+An independent reading found two faults, each now with a test. A new source's first message had committed rows and stale drafts together, and was dropped whole, so the awaited row was never
+confirmed. And a reader could have the drafts sent again without limit, since they counted against no ration.
+
+## The price
+
+All figures are simulated with the real transport, with the recorded drafter replayed at 20 ms a draft and 2 ms a token of prompt. They are from before alarms and the uplink's budget, and
+these seeds were used for tuning. *Sixth* is the main job in one region at a sixth of its size, for 190 s. Each cell has seeds 1 and 2.
+
+| a draft is sent if its chance is at least | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | tokens a trip | rows a token | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| no drafts | 316, 286 | 343, 308 | 2.5, 2.9 | 1 | 1 | 0, 0 |
+| 2 × price / worth, the price capped at 110 ms, as in the prototype | 218, 212 | 250, 231 | 5.9, 4.0 | 1.8, 1.8 | 1.09, 1.07 | 0, 0 |
+| price / worth, capped | 187, 168 | 266, 220 | 11.7, 6.4 | 2.6, 3.1 | 1.41, 1.40 | 21, 1 |
+| half of that | 181, 164 | 275, 237 | 18.3, 7.6 | 2.8, 3.1 | 1.52, 1.53 | 36, 5 |
+| price / worth, with no cap to speak of | 246, 227 | 293, 251 | 3.3, 5.7 | 1.5, 1.6 | 1.11, 1.11 | 0, 0 |
+| 1.1 × price / (price + worth), with no cap | 212, 197 | 252, 232 | 5.9, 5.5 | 2.1, 2.1 | 1.14, 1.14 | 0, 0 |
+| **the same, and the drafter runs ahead of what is sent** | 205, 188 | 259, 230 | 6.0, 5.6 | 2.1, 2.2 | 1.15, 1.14 | 0, 0 |
+
+*Worth* is the time of a trip times the session's bid.
+
+- **The wrong guess was that a draft costs its price.** A right one is a row that would have been sent anyway, so only the chance of being wrong counts. The cap had hidden that: the price was
+  nearly always above it, so it was a constant, and no loaded hop could slow its drafts. Without a cap, a price of over ten times the worth stops them all.
+- **Pace is bought with pauses.** At three tokens a trip the median is near 165 ms, and repairs then break the 10 s. In *half*, which is a sixth with 48 blocks, drafts take the share of hops with a
+  current copy from 91% to 74% (four seeds). So the next bottleneck is the uplinks, which send each committed row two or three times.
+- **Bids.** In *half*, seeds 1 to 4, the fourth power in place of the eighth took `pace_p99` from 132 ms to 147. On an early form of the uplink's budget, the sixteenth, with bids of up to 64, took it from 128 to 123,
+  and the median from 102 to 104. That is what is kept.
+
+## Faults
+
+With `--drafts` the fuzzer failed 7 of seeds 0 to 2,999, none by a wrong token or a stuck session. Six of those fail without drafts too.
+
+## Not tried
+
+Trees; a drafter at the first hop; routes priced for several rows a trip; sampling a trip's tokens on the client in one read of the head. A verified session has at most four drafts, which is its window.
