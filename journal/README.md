@@ -29,6 +29,7 @@ Read these first, in this order.
 | [stalls](stalls.md) | proving the swarm whole, and not a hole; notices in slow worlds |
 | [heal](heal.md) | after a cut, sessions go back to their old chains; newcomers wait; real machines still fail |
 | [bridges](bridges.md) | the client passes rows on as they come, and does so before it blames anybody |
+| [random-streams](random-streams.md) | each mechanism draws from its own stream; what that redraw made fail |
 | [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
 | [small-swarms](small-swarms.md) | placement by cache, room for the loss of the largest holder, and the small scenarios beside their targets |
 | [mechanisms](mechanisms.md) | what each mechanism is worth, and the test that guards it; of 14 that seemed idle, eleven stay |

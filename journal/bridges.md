@@ -35,3 +35,14 @@ An early bridge needs the client to have heard the source since the silence bega
 bridges outside the route, and the cut back whenever a bridged hop awaited a confirmation.
 
 **Cost.** If a bridge begins beyond the end of the client's saved inputs, no more are saved until it ends.
+
+## The pipeline's four memories of failed peers
+
+They were not merged. Each answers another question, by another key, and fades by another rule. Three were switched off in turn, and each is needed:
+
+| memory | key | without it |
+| --- | --- | --- |
+| `cut_links` | a pair of peers | 2 of the first 1,500 parted worlds wait over 10 s, for none |
+| `tries` | a machine or an address | 6 of the 7 tests of crowds fail |
+| `holdups` | a peer, with a half-life | a last hop that withholds its outputs holds a token up for over 10 s, first on seed 647 |
+| `refusals` | a peer and blocks, until a time | not tried: a session would ask a full peer again at once |
