@@ -11,7 +11,7 @@
 | failed | why | what was done |
 | --- | --- | --- |
 | a repair beside a crowd | [a bug](bugs/s13i-a-repair-waits-out-three-dials.md) | mended |
-| a hole told to a late client, on one of 40 seeds | not traced | it passes since [K14f](bugs/k14f-holes-on-the-worst-links.md) was put back |
+| a hole told to a late client, on one of 40 seeds | what is left of [K14e](bugs/k14e-notices-in-rare-storms.md) | nothing: it passes after a later change, but failed one further redraw of three |
 | six stories with a liar, K1b's expected failure among them | they took the fastest holder to be chosen, but prices have 12% of noise and are mostly distance | the liar is now the only choice, or by far the best |
 | the cost of gossip, on 3 seeds of 8 | its minute began with a large change of load by every peer, which took about 350 of its 1,000 B/s | that is left out, the limit is 650, and small changes may add 20 |
 | placement from a lagging DHT | one block had a single holder | left to placement |
