@@ -17,6 +17,33 @@ fits 32 cores, and a swarm that is short of CPU still breaks promises of time an
 Other changes landed between the two single runs, and more (such as f420535) after them. The two were not run in turn with 30e4102, so the
 machine may account for some of the difference.
 
+## The roofline of a token
+
+As 700 processes a token costs 5.5 ms at 5955b097, which is 9% less than at 4fe21244 ([the runs](waiting-for-a-core.md#as-700-processes)). **The aim was a fifth less, and was missed.**
+
+A token is 26 messages and about 34 wake-ups. The lab charges its links 590 KB, but a row of the seeded model is 128 bytes, so only some 13 KB pass through sockets.
+The costs below are those of a tight loop on one core of a busy AMD EPYC: `write`, `epoll_wait` and `read` on loopback, `usleep`, and `openssl speed`. The rates of hashes and copies are assumed.
+
+| | each | the lab's token, ms | with rows of 16 KB, ms |
+| --- | --- | --- | --- |
+| system calls of a message | 10.3 µs at 512 bytes, 11.6 at 22 KB | 0.27 | 0.30 |
+| a sleep and its wake-up | 21 µs | 0.71 | 0.71 |
+| ChaCha20-Poly1305, at both ends | 1.0 GB/s at 512 bytes, 2.2 at 16 KB | 0.03 | 0.54 |
+| hashes, at both ends | 2 GB/s | 0.01 | 0.59 |
+| about nine copies | 10 GB/s | 0.01 | 0.53 |
+| **together** | | **1.0** | **2.7** |
+
+The model adds about 1.1 ms, so the lab is at 2.6 times its roofline. Shares of the CPU by `perf record`, in percent, in development builds on five shared cores:
+
+| | kernel | model | tokio | protocol | `net` | allocator | maps | copies | handshakes and signatures | cipher | hashes | the lab's edge | the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 70 peers, 130 sessions | 15 | 19 | 11 | 9 | 9 | 7 | 6 | 4 | 2 | 2 | 1 | 3 | 13 |
+| 175 peers, 500 sessions, overloaded | 23 | 15 | 9 | 8 | 8 | 8 | 6 | 4 | 3 | 2 | 1 | 2 | 11 |
+
+Encryption, hashes and copies are 7% together. Outside the model, the kernel, the allocator and `memmove`, no function takes 1%. Look-ups in maps and the allocator's free list stand out, which suggests
+that each wake-up finds its process's memory cold. So nothing was changed in `net` or the edge: three copies fewer, or no signature at each tick, would each give an estimated 2% or less.
+What is left to gain is in the number of wake-ups, and so in fewer messages a token. The machine is saturated either way: the CPU that was freed went into more tokens.
+
 ## Fewer and cheaper wake-ups
 
 **Decision.** The lab hands a computing peer the rows that it could only queue as its batch ends (`lab/src/edge/hold.rs`), and a nap is a plain sleep.

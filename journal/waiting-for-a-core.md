@@ -19,7 +19,7 @@ A mean of 8 ms has a 99th percentile of about 70 ms, which is what the machines'
 3. A peer whose speed seems to have doubled tells all its clients. They plan again, find a chain that seems better, and replay their sessions to it.
 4. The replays take CPU, which lengthens the waits.
 
-So lag is the cause, and the moves are a symptom that costs little. **The migrations are what feeds back.** Shards are not part of it.
+So lag is the cause, and the moves are a symptom. **The migrations are what feeds back.** Small shards made it no worse.
 
 ## Figures
 
@@ -37,6 +37,24 @@ Some rise in the figures for a token remains, since gossip and each session's fi
 
 Under the lab's edge a batch counts as the time that its emulated hardware takes. Real work that overruns that is the lab's lateness, and is recorded as such.
 A real worker that loses its core is really slower, and that still counts.
+
+## As 700 processes
+
+`relay lab run scenarios/lanternfish.toml --out run --settle-s 30 --set tail_s=60 --set seed=N`, for 9101 to 9103, with release builds in turn on 32 virtual cores of an AMD EPYC. **All six runs kept every promise.**
+
+| | 4fe21244 | 5955b097 |
+| --- | --- | --- |
+| moves | 465, 324, 316 | **71, 82, 77** |
+| of those, after the first 60 s | 406, 254, 254 | **35, 34, 31** |
+| CPU a token, ms | 6.67, 6.03, 6.05 | **5.72, 5.53, 5.41** |
+| routes for 1,000 tokens | 11.1, 9.6, 9.5 | 8.8, 9.2, 8.4 |
+| `pace_p99`, ms | 402, 369, 369 | 356, 340, 340 |
+| `pause_p99`, s | 3.4, 3.3, 3.4 | 3.1, 2.5, 2.6 |
+| timers late, p99, ms | 76, 42, 41 | 32, 17, 17 |
+| peak memory, GB | 39, 38, 42 | 50, 48, 47 |
+
+Both saturate the machine, so the paces do not count. [Copies](copies.md) also lie between the two, so this is not the gain of the timing alone.
+At this size 4fe21244 had few migrations, unlike the 35 machines. That those broke their promises through migrations is inferred from their 26 routes and from the simulator. **They have not been run again.**
 
 ## Wrong guesses
 
