@@ -4,11 +4,11 @@
     cargo build --release
     hf download HuggingFaceTB/SmolLM2-1.7B-Instruct --exclude 'onnx/*' --local-dir large
     hf download HuggingFaceTB/SmolLM2-135M-Instruct --exclude 'onnx/*' --local-dir small
-    scripts/measure-drafts.py --model large --draft small --draft lookup
+    scripts/measure-drafts.py --model large --draft none --draft small --draft lookup
 
-Each node is a process in a network namespace of its own. It needs /dev/net/tun and iproute2, and reaches no other network.
-Each prompt of draft-prompts.json is answered at temperature 0.8 without drafts, and then with each drafter, which must
-give the same digest. The pace is that from the first token to the last.
+Each node is a process with a network namespace of its own, and a quarter of the cores if there are four. The script needs
+/dev/net/tun and iproute2, and reaches no other network. Each prompt of draft-prompts.json is answered at temperature 0.8
+with each drafter, and compared with the first, whose digest it must have. The pace is that from the first token to the last.
 """
 
 import argparse
@@ -51,16 +51,20 @@ class Swarm:
         for index in range(PEERS):
             machine = self.internet.server()
             blocks = f"{args.blocks * index // PEERS}..{args.blocks * (index + 1) // PEERS}"
-            for event in self.run(machine, "serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:7000"):
+            arguments = ["serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:7000"]
+            for event in self.run(index, machine, arguments):
                 if event["event"] == "listening":
                     self.environment.setdefault("RELAY_JOIN", event["address"])
                 if event["event"] == "serving":
                     break
         self.client = self.internet.server()
 
-    def run(self, machine: Any, *arguments: str) -> Iterator[dict[str, Any]]:
+    def run(self, node: int, machine: Any, arguments: list[str]) -> Iterator[dict[str, Any]]:
         """Starts a command, and gives its events."""
-        command = [*machine.prefix, self.args.relay, "--json", "--quiet", *arguments]
+        cores = sorted(os.sched_getaffinity(0))
+        share = len(cores) // (PEERS + 1)
+        own = ",".join(map(str, cores[node * share :][:share] or cores))
+        command = [*machine.prefix, "taskset", "-c", own, self.args.relay, "--json", "--quiet", *arguments]
         process = subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
         self.internet.processes.append(process)
         for event in map(json.loads, process.stdout or []):
@@ -70,7 +74,8 @@ class Swarm:
 
     def answer(self, prompt: str, seed: int, draft: str) -> Answer:
         flags = f"--chat --no-verify --temperature 0.8 --seed {seed} --max-tokens {self.args.tokens}".split()
-        events = [(time.monotonic(), it) for it in self.run(self.client, "generate", *flags, "--draft", draft, prompt)]
+        self.environment["RELAY_DRAFT"] = draft
+        events = [(time.monotonic(), it) for it in self.run(PEERS, self.client, ["generate", *flags, prompt])]
         routed = next(at for at, event in events if event["event"] == "route")
         times, (_, done) = [at for at, event in events if event["event"] == "token"], events[-1]
         count = len(times)
@@ -90,25 +95,24 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=80)
     args = parser.parse_args()
     prompts = json.loads((ROOT / "scripts/draft-prompts.json").read_text())[args.prompts]
-    gains: dict[str, list[float]] = {draft: [] for draft in args.draft}
+    answers: dict[str, list[Answer]] = {draft: [] for draft in args.draft}
+    firsts = answers[args.draft[0]]
     with contextlib.ExitStack() as stack:
         swarm = Swarm(args, stack)
         for seed, prompt in enumerate(prompts):
-            plain = swarm.answer(prompt["text"], seed, "none")
-            print(f"{prompt['kind']}: {plain.pace_ms:.0f} ms a token, the first after {plain.first_token_s:.1f} s")
-            for draft, gained in gains.items():
-                it = swarm.answer(prompt["text"], seed, draft)
-                if it.digest != plain.digest:
+            for draft, own in answers.items():
+                own.append(it := swarm.answer(prompt["text"], seed, draft))
+                if it.digest != firsts[-1].digest:
                     sys.exit(f"{draft} has changed the answer to: {prompt['text']}")
-                gained.append(plain.pace_ms / it.pace_ms)
                 print(
-                    f"  {Path(draft).name}: {gained[-1]:.2f} times as fast, the first after {it.first_token_s:.1f} s, "
-                    f"{it.tokens_a_trip:.2f} tokens a trip, {it.rows_a_token:.2f} rows a token",
+                    f"{prompt['kind']}, {Path(draft).name}: {it.pace_ms:.1f} ms a token, {it.tokens_a_trip:.2f} a trip, "
+                    f"{it.rows_a_token:.2f} rows each, first after {it.first_token_s:.2f} s, {it.digest}",
                     flush=True,
                 )
-    for draft, gained in gains.items():
-        median = statistics.median(gained)
-        print(f"{Path(draft).name}: {median:.2f} times as fast at the median, {min(gained):.2f} to {max(gained):.2f}")
+    for draft, own in answers.items():
+        gains = [first.pace_ms / it.pace_ms for first, it in zip(firsts, own, strict=True)]
+        pace_ms, gain = statistics.median(it.pace_ms for it in own), statistics.median(gains)
+        print(f"{Path(draft).name}: median {pace_ms:.1f} ms, {gain:.2f} times as fast ({min(gains):.2f} to {max(gains):.2f})")
 
 
 if __name__ == "__main__":
