@@ -21,17 +21,19 @@ halves the rest by selection. The standard library's selection leaves them in an
 
 ## Figures
 
-`cargo bench -p relay-model --bench sampling`, with 128,256 logits. These are of the dev profile, on one core of a busy AMD EPYC, so trust the ratios.
+`cargo bench -p relay-model --bench sampling`, with 128,256 logits. These are medians of three runs on one core of a busy AMD EPYC, so trust the ratios.
 
 | ms a pick | before | after |
 | --- | --- | --- |
-| greedy | 0.12 | 0.02 |
-| temperature 0.8 | 0.48 | 0.80 |
-| top-k 40 | 22 | 0.26 |
-| top-p 0.95 | 22 | 1.1 |
-| top-p 0.95 at temperature 5, where most tokens stay | 22 | 4.7 |
-| top-k 40 and top-p 0.95 | 22 | 0.27 |
-| a penalty after 100,000 tokens | 8.5 | 2.1 |
+| greedy | 0.13 | 0.02 |
+| temperature 0.8 | 0.42 | 0.52 |
+| top-k 40 | 8.4 | 0.11 |
+| top-p 0.95 | 10 | 0.79 |
+| top-p 0.95 at temperature 5, where most tokens stay | 12 | 3.1 |
+| top-k 40 and top-p 0.95 | 11 | 0.08 |
+| a penalty after 100,000 tokens | 6.8 | 1.0 |
+
+Plain sampling is a little slower, since it hashes every token: four fifths of its time. That loop is scalar, and SIMD is the next step if it ever matters.
 
 ## What it cost
 

@@ -5,8 +5,9 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import ollama
 import pytest
-from harness import MODEL, Swarm, as_float32, proof, reference, request, run, until
+from harness import MODEL, Swarm, as_float32, proof, reference, request, run, text_of, until
 
 # Eight blocks at 4 ms each: a trip takes several times as long as a guess.
 SLOW = "--step-ms 4"
@@ -46,6 +47,23 @@ def test_a_drafter_that_cannot_be_used_is_refused_by_name(slow_swarm, talker_fol
             generate(slow_swarm, "--draft", draft)
         assert problem in refusal.value.stderr.decode()
         assert refusal.value.returncode == 2
+
+
+def test_under_up_every_api_has_drafts_and_the_references_answer_verified_or_not(swarm):
+    up, messages = swarm.up(f"--peers 4 {SLOW} --draft {MODEL}"), [{"role": "user", "content": "Hi"}]
+    expected = reference(messages, 30, seed=1, temperature=1)
+    for verify in [False, True]:
+        options = {"model": MODEL, "extra_body": {"seed": 1, "temperature": 1, "verify": verify}}
+        trips = up.metric("gateway_trips_total")
+        for answer in [
+            up.openai.chat.completions.create(messages=messages, max_tokens=30, **options).choices[0],
+            up.openai.responses.create(input=messages, max_output_tokens=30, **options),
+            up.anthropic.messages.create(messages=messages, max_tokens=30, **options),
+        ]:
+            assert proof(answer).items() <= expected.items()
+        assert 0 < up.metric("gateway_trips_total") - trips < 90
+    said = ollama.Client(up.url).chat(MODEL, messages, options={"seed": 1, "temperature": 1, "num_predict": 30})
+    assert said.message.content == text_of(expected["tokens"])
 
 
 def test_every_drafter_gives_the_references_answers_while_a_peer_is_killed(talker_folder, tmp_path):

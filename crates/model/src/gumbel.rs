@@ -18,17 +18,17 @@ impl Noise {
 
     /// Draws one of `runners`, each a token and its weight, with a chance in proportion to the weight. Their order
     /// makes no difference.
-    pub fn race(self, runners: impl Iterator<Item = (u32, f32)>) -> Option<u32> {
+    pub fn race(self, mut runners: impl Iterator<Item = (u32, f32)>) -> Option<u32> {
         /// More than any rounding, so that no token is skipped that could win.
         const MARGIN: f64 = 1.0 + 1e-9;
         let (mut leader, mut time_to_beat) = (None, f64::INFINITY);
-        for (token, weight) in runners {
-            // A delay is never less than its uniform number.
-            if self.uniform(token) < time_to_beat * f64::from(weight) {
-                let arrival = (self.delay(token) / f64::from(weight), token);
-                if leader.is_none_or(|leader| arrival < leader) {
-                    (leader, time_to_beat) = (Some(arrival), arrival.0 * MARGIN);
-                }
+        // A delay is never less than its uniform number.
+        while let Some((token, weight)) =
+            runners.find(|&(token, weight)| self.uniform(token) < time_to_beat * f64::from(weight))
+        {
+            let arrival = (self.delay(token) / f64::from(weight), token);
+            if leader.is_none_or(|leader| arrival < leader) {
+                (leader, time_to_beat) = (Some(arrival), arrival.0 * MARGIN);
             }
         }
         leader.map(|(_, token)| token)
