@@ -255,10 +255,7 @@ impl Pipeline {
             Decision::Aim(plan) => self.aim(now, shared, progress, plan),
             Decision::Lack(blocks, shortage) => {
                 self.shortage = shortage;
-                // Blocks that never had a holder have stalled nobody.
-                if shortage.is_none()
-                    && shared.discovery.membership().possible_holders(blocks).next().is_some()
-                {
+                if shortage.is_none() && has_stalled_others(now, shared, blocks) {
                     self.replanner.on_hole(now);
                 }
                 self.replicas.set_target(Vec::new());
@@ -522,6 +519,17 @@ impl Pipeline {
             is_broken: self.state.is_broken() && !self.route().is_empty(),
         }
     }
+}
+
+/// Whether sessions may be waiting to replay `blocks`, which have no holder now. None are if the blocks never had one, or if one has
+/// only just been late with an answer: it has their KV caches still.
+fn has_stalled_others(now: Time, shared: &Shared, blocks: Span) -> bool {
+    let is_late = |peer| {
+        shared.detector.suspicion(peer).is_some_and(|it| it.is_silent)
+            && shared.detector.last_answer(peer).is_some_and(|at| now - at < NOTICE_AFTER)
+    };
+    let mut holders = shared.discovery.membership().possible_holders(blocks).peekable();
+    holders.peek().is_some() && !holders.any(|it| is_late(it.contact.id))
 }
 
 #[cfg(test)]
