@@ -30,6 +30,7 @@ Read these first, in this order.
 | [stalls](stalls.md) | proving the swarm whole, and not a hole; notices in slow worlds |
 | [heal](heal.md) | after a cut, sessions go back to their old chains; newcomers wait; real machines still fail |
 | [bridges](bridges.md) | the client passes rows on as they come, and does so before it blames anybody |
+| [random-streams](random-streams.md) | each mechanism draws from its own stream; what that redraw made fail |
 | [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
 | [small-swarms](small-swarms.md) | placement by cache, room for the loss of the largest holder, and the small scenarios beside their targets |
 | [mechanisms](mechanisms.md) | what each mechanism is worth, and the test that guards it; of 14 that seemed idle, eleven stay |
@@ -83,6 +84,7 @@ Read these first, in this order.
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
+| [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
