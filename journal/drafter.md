@@ -41,3 +41,17 @@ and the session rescales confidences by its real hits.
   task. At most 16 guesses are under way, since real tokens are sampled on the same blocking threads. Guesses of several sessions are not batched.
 - **Grammars.** A drafter has its own matcher, which it rolls back, and its own account in the sandboxes. With the answer's account, drafts could have used up its CPU time and made it fail.
 - **Next turns.** Finished sessions' KV caches are kept by scope, within the same 2 GiB as the live ones, and give way to those.
+
+## The real pair
+
+[docs/DRAFTS.md](../docs/DRAFTS.md#what-a-small-model-gains) has the table: 2.5 times as fast at the median, where the aim was 2 and the target 2.7. The three runs' medians were 195.5, 190.6 and 187.4 ms
+without drafts, and 77.0, 76.7 and 77.1 with them. All nodes together took 1.5 times the CPU.
+
+A trip yields 3.6 tokens, but it then takes about 275 ms in place of 190, of which 120 are distance. We have not split the other 85 ms between the making of drafts, one after
+another, and the peers' further passes for rows that come singly. That is where the rest of the target lies. An edit shows 20 tokens a trip, beyond the 15 drafts that may be under way, because
+the stream of drafts never runs dry while they hit.
+
+The first try had all four nodes on the same three busy cores, where the peers cannot work at once. Three tuning prompts gained 1.2, 1.5 and 1.8 times, from about 470 ms a token.
+The script now gives each node cores of its own.
+
+Not measured: lookup through real processes, answers longer than 60 tokens, many sessions on one drafter, and any other pair of models.
