@@ -94,7 +94,7 @@ The published `config.json` of Qwen3-Coder-480B, MiniMax-M2.5 and M2.7, Kimi K2.
 `relay plan` at full size, beside an empty safetensors file with transformers' tensors. With the templates in llama.cpp's tree for MiniMax-M2, three of Kimi K2, Qwen3-Coder, Qwen3.5,
 GLM-4.7 and DeepSeek-V3.2, a history with tools, thoughts, a call and its result gave the very prompt that Jinja gives. So did our own template for DeepSeek-V3.2, without the list of tools.
 
-Not to be had were the templates of Kimi K2.5 and GLM-5, and MiniMax's `tokenizer.json`. That a GGUF file of MiniMax needs NFC is from memory. A newer file says so itself.
+Not checked were the templates of Kimi K2.5 and GLM-5, and MiniMax's `tokenizer.json`. That a GGUF file of MiniMax needs NFC is from memory. A newer file says so itself.
 
 ## Left out
 

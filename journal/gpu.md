@@ -67,11 +67,11 @@ the linear kernels, whose tilings were chosen on the prototype's. Timed alone am
 | as shipped | 31.5 | 24.9 | 123.7 | 100.4 | 158 |
 | `M` = 2, `WIDE` = 1, `DEEP` = 4 | 20.8 | 18.8 | 86.9 | 56.7 | 120 |
 
-That would take about 7 ms off one stream's token, and 3 ms off a step of 32. It is not shipped, since no GPU was to be had for checking its bits and a whole model's speed.
+That would take about 7 ms off one stream's token, and 3 ms off a step of 32. It is not shipped, since its bits and a whole model's speed have not been checked on a GPU.
 Prefetching into the second-level cache gained no more, and capping the registers mostly lost.
 
-Later attempts to time that tiling got no GPU either, so the tilings are as they were. The kernels have since been
-[rewritten for two back ends](vulkan.md) with the same algorithms, and that too is untimed. `blocks_of_real_sizes` in the crate's tests is the benchmark.
+The kernels have since been
+[rewritten for two back ends](vulkan.md) with the same algorithms and tilings, and have not been timed again. `blocks_of_real_sizes` in the crate's tests is the benchmark.
 By ptxas for an H200, the products kept about their registers, but `values_4` went from 78 to 128, `values_2` from 70 to 96, and `normalise` from 32 to 45.
 
 What to time next, by counting and not by measuring:

@@ -55,4 +55,4 @@ context of 2²⁰ is refused too, since llama.cpp takes that for GLM-5.2.
 
 ## Not done
 
-No GPU kernel computes the indexer, so these blocks run on the CPU. The cost model does not know that an indexer's work grows with the context.
+[The GPU's kernels](gpu-latent-attention.md) for these blocks have not run on a GPU. The cost model does not know that an indexer's work grows with the context.

@@ -32,7 +32,7 @@ On lavapipe 22.3, as CI has it, where the probe finds that `fma` is split. The f
 - `spirv-val` accepts every module, and Khronos' validation layer 1.3.239 had no complaint in the test of forked pages.
 
 **Not checked:** any GPU, a driver that earns all three trusts, a device that is lost or full, Windows, and all speed. The choice among the three
-products is a guess. An H200 was asked for, and none was free.
+products is a guess.
 
 ## Wrong guesses
 

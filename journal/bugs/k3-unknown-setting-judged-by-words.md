@@ -12,7 +12,7 @@ file, was refused.
 `auto_map`, was written by no later transformers than 5.27, and the field is none of those that we found that version to read for our
 families. llama.cpp reads no GGUF key for them outside the namespaces that we judge. transformers' boilerplate is listed as inert.
 
-**Test.** `a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it` in `crates/model/src/family/tests.rs`.
+**Test.** `a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it` in `crates/model/src/family/tests/mod.rs`.
 
 **Attacked.** The fields that transformers 5.27 reads for our families were listed again from its source. Those for
 [picking tokens](model-generation-settings-ignored.md) still passed as notes. The twelve published settings that we have all pass. The error in

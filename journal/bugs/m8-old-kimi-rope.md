@@ -9,7 +9,7 @@
 
 **Fix.** A GGUF file in Kimi K2's shape that lacks the key gets 1, whether or not it has the keys for groups.
 
-**Test.** `an_older_file_of_kimi_k2_gets_its_published_ramp` in `crates/model/src/family/tests.rs`.
+**Test.** `an_older_file_of_kimi_k2_gets_its_published_ramp` in `crates/model/src/family/tests/mod.rs`.
 
 **Attacked.** Read for files with and without each of the keys, and for folders. Nothing was found.
 

@@ -9,7 +9,7 @@ times in 4 s, and got no token for 5 s. In the simulator, where such packets van
 hedge against a stuck hop comes at about the same time. Each new route started the reader's silence again, and dropped the copy that the bridge had
 begun. That copy starts from the first row, and until it reached the last, the source was blamed for sending nothing, which brought the next hedge.
 
-**Fix.** The silences of one wait's routes add up (`pipeline/hop_silence.rs`). Rows that have reached the client for a bridge count as the source's
+**Fix.** The silences of one wait's routes add up. Rows that have reached the client for a bridge count as the source's
 progress, at their expected rate. Once a second route lies across a cut, no hedge replaces it while its bridge keeps that rate. A wait that needs a
 bridge is called `repairing`. [A cheaper bridge](../bridges.md) has since replaced all but the last of these rules.
 
