@@ -58,6 +58,22 @@ Alarms of readers and the replacing of slowed standbys show no gain beyond the n
 With near clients (a sixth of the main job in one region, seeds 1 and 2), alarms of sources alone took `pause_p50` from 873 and 591 ms to 703 and 539, and the waits of over a second from 162 to 103.
 On seed 1 a warm failover's break was known after 0.29 s, not 0.46. Waits of over 2 s rose from 29 to 52, most of them in one herd whose standby had been slowed. Peers asked about one question a second each, and messages rose by 0.4%.
 
+## Other worlds
+
+Seeds from 11 on, which were not used for tuning, with the real transport. Each cell is without → with all of this. Counts are totals, and the rest are means.
+
+| world | broken | waits over 1 / 2 / 5 / 10 s | brief | messages a token | kB a token |
+| --- | --- | --- | --- | --- | --- |
+| the small `chats` of [copies](copies.md), 6 seeds | 6 → 6 | 5,256 / 1,090 / 72 / 1 → 4,912 / 1,126 / 108 / 1 | 320 → 458 | 15.7 → 16.3 | 484 → 499 |
+| its small `overload`, 2 seeds | 0 → 0 | 2,006 / 266 / 7 / 0 → 1,525 / 308 / 12 / 0 | 32 → 43 | 15.1 → 15.5 | 261 → 260 |
+| `two-sites`, 2 seeds | 1 → 1 | 276 / 36 / 14 / 2 → 150 / 43 / 14 / 2 | 636 → 955 | 29.8 → 30.2 | 576 → 585 |
+| `lossy`, 2 seeds | 0 → 0 | 62 / 11 / 2 / 0 → 45 / 9 / 0 / 0 | 972 → 1,229 | 26.7 → 26.4 | 1,666 → 1,651 |
+
+**Full swarms gain nothing in their tail, and may lose.** Their long waits are cold and filling copies, and those of over 5 s rose on four of the six seeds of `chats`. Which part does that, if it is not chance, was not measured.
+Brief suspicions rose by a quarter to a half. All these runs had a first form of estimate 3, which took excused time off the first answer and so could set a shorter deadline than today's.
+
+Peers that forge taps, copies or alarms gave no verified session a wrong token, in 400 seeds of `relay lab fuzz --forge` each. Forged copies left two sessions [stuck](bugs/k18-a-standby-overstates-its-rows.md), and no other seed failed.
+
 ## Options
 
 | option | outcome |
