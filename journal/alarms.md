@@ -69,7 +69,7 @@ Seeds from 11 on, which were not used for tuning, with the real transport. Each 
 | `two-sites`, 2 seeds | 1 → 1 | 276 / 36 / 14 / 2 → 150 / 43 / 14 / 2 | 636 → 955 | 29.8 → 30.2 | 576 → 585 |
 | `lossy`, 2 seeds | 0 → 0 | 62 / 11 / 2 / 0 → 45 / 9 / 0 / 0 | 972 → 1,229 | 26.7 → 26.4 | 1,666 → 1,651 |
 
-**Full swarms gain nothing in their tail, and may lose.** Their long waits are cold and filling copies, and those of over 5 s rose on four of the six seeds of `chats`. Which part does that, if it is not chance, was not measured.
+**Full swarms gain nothing in their tail, and may lose.** Their long waits are cold and filling copies, and those of over 5 s rose on four of the six seeds of `chats`. With alarms alone they were 72 again (and 5,077, 1,216 and 0 over 1, 2 and 10 s, with 345 brief suspicions), so if it is not chance it comes from the deadlines or from replacing slowed standbys.
 Brief suspicions rose by a quarter to a half. All these runs had a first form of estimate 3, which took excused time off the first answer and so could set a shorter deadline than today's.
 
 Peers that forge taps, copies or alarms gave no verified session a wrong token, in 400 seeds of `relay lab fuzz --forge` each. Forged copies left two sessions [stuck](bugs/k18-a-standby-overstates-its-rows.md), and no other seed failed.
