@@ -108,7 +108,6 @@ impl Rows {
 
     /// The running hash that these rows come to at `boundary`, after the hash `before` or at the log's start.
     /// Any liar can work that out, so a fuzzer must too.
-    #[cfg(feature = "fuzz")]
     pub fn hash_after(&self, model: &ModelInfo, boundary: u16, before: Option<u64>) -> Option<u64> {
         let mut log = ActivationLog::new(model, boundary, 0..0);
         log.hash_before_first = before.unwrap_or(log.hash_before_first);
@@ -325,7 +324,7 @@ impl ActivationLog {
 
     /// Lets the log grow up to `limit`, for a session that continues an earlier one.
     pub fn set_limit(&mut self, limit: u32) {
-        self.bounds.end = limit;
+        (self.bounds.end, self.step) = (limit, Step::Single);
     }
 
     /// Frees the committed rows before `position`, or puts that off until half of all rows can go, which keeps a long replay
