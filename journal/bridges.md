@@ -46,3 +46,9 @@ They were not merged. Each answers another question, by another key, and fades b
 | `tries` | a machine or an address | 6 of the 7 tests of crowds fail |
 | `holdups` | a peer, with a half-life | a last hop that withholds its outputs holds a token up for over 10 s, first on seed 647 |
 | `refusals` | a peer and blocks, until a time | not tried: a session would ask a full peer again at once |
+
+## Left to do
+
+When one bridge goes up, so do those of the route's other silent links, but only the first is remembered as cut. A verified session may then not know that it lies across a cut, and start both sides anew for one late answer.
+With other draws that made world 79 wait over 10 s. Remembering them all (in `bridge_silent_links`) mended it, and took the waits of over 4 s in the first 10,000 worlds from 59 to 32, or to 38 in a redraw.
+That was measured together with [keeping a newcomer's chain](bugs/admission-a-late-answer-passes-for-a-hole.md), and has not been through the gate.
