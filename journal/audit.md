@@ -3,6 +3,46 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 680bf713, seeds 1311 to 1322
+
+An optimised dev build with drafts and alarms. **29 runs, 12,386 sessions, 833,070 tokens and 472 faults. No token or digest was wrong,** and no node died. 24 runs broke nothing.
+Five ran at once on five cores of a crowded machine, and 23 were `SHORT OF CPU`. Clients counted 67,173 right drafts and 126,772 wrong ones. The stories and most other worlds did not run.
+
+| drafter | worlds |
+| --- | --- |
+| `seeded:2` | `far`, `twice`, `departed`, `verified`, `liar`, `homes`, `public`, `chats`, `ragged`, `growth` and `pairs` on 1311; `drawn` and `taps` on 1311 and 1312 |
+| `lookup` | `storm`, `overload`, `handover`, `impostor`, `intruder` and `heal` on 1321; `drawn` on 1321 and 1322 |
+| both, and the swarm's own model | the new world `drafts`, on 1311, 1312 and 1321 |
+| none | `calm` on 1311; `taps` on 1311 and 1312 |
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| **not traced, no test:** thin uplinks after a failover, worse than before | B3, B4, 3, 80; 5, 6 | see below. Also three false `no_holder`, and one `busy` with room | `taps`, in all four runs |
+| **new, not traced, no test:** a verified follow-up reuses nothing | 88 | in a calm swarm it chose another peer for one hop of its witness, and had no cached tokens | `public:1311` |
+
+| `taps` | waits of over 10 s within an answer | the longest | the longest for a next answer, if over 10 s |
+| --- | --- | --- | --- |
+| affa3736, seed 1311, outside the totals | 0 | | 14.2 s |
+| no drafts, 1311 and 1312 | 3 and 4 | 14.2 and 20.2 s | 26.0 s on 1311 |
+| `seeded:2`, 1311 and 1312 | 22 and 3 | 20.0 and 19.5 s | 14.2 and 28.1 s |
+
+The run with 22 broke the limit at all three losses, and had the least CPU. In the other three, the waits of the reports are at the third loss. So drafts are not needed for it, and one run of affa3736 is too few to say which change is.
+`capacity` was excused 324 times, 113 of them for a wait of over 10 s, 111 of those in `overload`.
+
+The intruder's frames lacked the new fields of `Demand`, `Load` and `Status`, and now have them. On 3d1cd806, outside the totals, `thief:1301` and `drafts:1301` held.
+
+### Reading the drafts' protocol
+
+Two faults were found by reading, shown by `strangers/draft_streams.rs`, and fixed by 4501639a.
+
+- **A stale draft hid a committed row.** A new first hop sent both in one message, which a hop that had run past the draft dropped whole. So the row was never confirmed, and honest hops were blamed and replayed, in 6 cases of 8.
+- **Drafts were outside the ration.** 1,000 subscriptions drew 15,000 rows from a log of 16.
+
+`strangers/draft_orders.rs` sends a peer drafts, corrections and commits in any order, and found nothing on 3,000 seeds. A guess that drafts overrun a session that fills the swarm was wrong.
+
+**One doubt is left, and has no test.** A new source's committed row that replaces an inherited draft counts as confirming that position, while the draft may still lie further down the chain.
+To change a token it would take a forged draft with the true prefix, a wrong token from a ring's last hop that has also left, and the loss of both the correction and the first hop's report of the mismatch.
+
 ## 31e4ad4f, seeds 1201 to 1212
 
 An optimised dev build, once a restarted holder says that it returns. These are the worlds of restarts, copies and verifying by default, and three seeds of `drawn`; **the other worlds last ran one fix earlier**, as below.
