@@ -53,6 +53,8 @@ pub(super) struct Session {
     prefilled: u32,
     /// When the client itself last kept it from starting.
     held_back: Time,
+    /// When its route last changed.
+    rerouted: Time,
     /// Whether it was long without a first chain.
     is_late_to_start: bool,
     /// The chains that have come into force while a token is being picked. That token is still the old route's, so it goes first.
@@ -84,6 +86,7 @@ impl Session {
             inherited,
             prefilled: 0,
             held_back: now,
+            rerouted: now,
             is_late_to_start: false,
             next_chains: Vec::new(),
         }
@@ -307,6 +310,7 @@ impl Session {
         let events = self.verifier.take_events();
         if events.iter().any(|event| matches!(event, SessionEvent::Route(_))) {
             self.next_chains.clear();
+            self.rerouted = now;
             self.notices.replay.on_route(now);
             self.stream.pace.on_route(self.verifier.token_ms());
             self.was_repaired |= self.verifier.is_repairing();

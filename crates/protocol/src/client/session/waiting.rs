@@ -14,7 +14,7 @@ use crate::limits::{
     ADMISSION_PATIENCE, BUSY_RETRY, FAILURE_IN_FLIGHT, HOLE_NOTICE, LATEST_REFUSAL, LONGEST_LAG_SLACK,
     LONGEST_REST, NEWCOMER_PATIENCE, NOTICE_AFTER, NOTICE_PERIOD, WHOLE_FOR,
 };
-use crate::time::from_ms;
+use crate::time::{from_ms, to_ms};
 use crate::{GenerateError, SessionEvent, Span, Stall, Starving, Time};
 
 /// What [`LATEST_REFUSAL`] leaves of the 30 s within which a session may be refused.
@@ -111,6 +111,9 @@ impl Session {
                 let (pace, idle_ms) = (&self.stream.pace, self.verifier.lead().forecast.idle_token_ms);
                 let idle_ms = idle_ms.filter(|_| !pace.is_punctual());
                 let deadline_ms = pace.deadline_ms(self.verifier.token_ms());
+                // A migration drops the output that was on its way, and the new route has its own time to give it.
+                let deadline_ms =
+                    deadline_ms + to_ms(self.rerouted - self.stream.waiting_since).min(deadline_ms);
                 // A late timer must not make the notice late.
                 stall::slow_after(deadline_ms, idle_ms.map_or(0.0, |ms| pace.believed_ms(ms)))
                     - shared.lag.slack().min(LONGEST_LAG_SLACK)
