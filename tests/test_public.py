@@ -83,17 +83,17 @@ def start_liar(world, user, blocks):
     return liar.latest("listening")["peer"]
 
 
-def a_liar_in_the_route_changes_tokens_only_with_no_verify(world):
-    # It takes this many blocks for wrong rounding to change a token soon.
+def a_liar_in_the_route_changes_an_answer_only_with_no_verify(world):
+    # Wrong rounding seldom changes a token, even in so many blocks. It always changes the digest.
     user = found(world, model="seeded:96")
     liar = start_liar(world, user, "0..96")
     alone = Answer(gateway_on(world, user, "--no-verify"), max_tokens=400)
-    assert len(alone.tokens) == 400 and alone.tokens != alone.expected["tokens"]
+    assert len(alone.tokens) == 400 and not alone.error and not alone.is_exact
     honest = [world.type(world.internet.server(), f"serve --blocks 0..96 --step-ms 0.2 {world.flags}") for _ in range(2)]
     world.until_served(user, honest)
 
     fooled = Answer(gateway_on(world, user, "--no-verify"), max_tokens=400)
-    assert liar in fooled.first_route() and fooled.tokens != fooled.expected["tokens"]
+    assert liar in fooled.first_route() and not fooled.is_exact
     assert fooled.tokens == alone.tokens[: len(fooled.tokens)]
     # If it happens to replay its tokens on an honest peer, an ordinary session learns too late that it was lied to.
     assert not fooled.error or "not to be trusted" in fooled.error["message"]
@@ -223,7 +223,7 @@ def up_verifies_once_other_machines_can_join_it(world):
 
 
 STORIES = [
-    a_liar_in_the_route_changes_tokens_only_with_no_verify,
+    a_liar_in_the_route_changes_an_answer_only_with_no_verify,
     a_swarm_is_public_also_to_those_who_join_it_on_loopback,
     an_answer_is_told_if_its_swarm_becomes_public_meanwhile,
     a_verified_follow_up_reuses_its_kv_cache,

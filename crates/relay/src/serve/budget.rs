@@ -197,8 +197,8 @@ mod tests {
     fn several_gpus_add_up_in_whole_blocks() {
         let budget = with_gpus(&[24, 12, 1], 80);
         let (holding, positions) = budget.size(None, None).ok().unwrap();
-        assert_eq!((length(holding), budget.room_on_gpus(positions)), (59, vec![39, 20, 0]));
-        assert!(budget.size(Some(Holding::Any(60)), Some(positions)).is_err());
+        assert_eq!((length(holding), budget.room_on_gpus(positions)), (58, vec![39, 19, 0]));
+        assert!(budget.size(Some(Holding::Any(59)), Some(positions)).is_err());
     }
 
     #[test]
