@@ -38,7 +38,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 324
+## Fixed: 325
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -289,6 +289,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
+- [In a very slow swarm, a migration was called a lack of capacity](notices-a-migration-passes-for-a-stall.md)
 - [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
