@@ -60,7 +60,7 @@ A limit by the holder's uplink changed nothing.
 
 - **Copies fill slowly behind a full uplink.** They go last, and nothing keeps room for them. In the small full swarms a new one took 7 s in the median, and a tenth took over 46 s.
   16 to 28% of breaks found one still filling. On seed 3 of the small `overload`, which loses two rigs of the same blocks, drafts of this design broke 52 to 81 promises, where none broke before.
-  This needs one budget for each uplink.
+  This led to [one budget for each uplink](uplink-budget.md).
 - **Two small scenarios pause longer, though they break no promise.** In `cpus`, `pause_p99` went from 13.7 s to between 19 and 23 on 16 seeds, with lots and without. In `lossy` it went from 1.5 to 2.5 s on three. Neither was traced.
 - **With real processes behind very thin links,** a follow-up whose peer was lost between two turns waited up to 16 s for its first token, although it had copies ([audit](audit.md)). Not traced.
 - **The main job's tail is about as it was.**

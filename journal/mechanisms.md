@@ -120,6 +120,8 @@ Their worth was not measured here. The list is not complete: it leaves out most 
 | A standby that lacks its inputs is as crowded as a new peer | ae414d2 | `only_a_standby_that_lacks_its_inputs_is_as_crowded_in_a_failover_as_a_new_peer` |
 | Standbys avoid full caches and uplinks | ae414d2 | `a_standby_avoids_a_full_cache_and_a_full_uplink` |
 | No standby that feeds another is offered where it would stay cold | 8112bb2 | `no_standby_that_must_compute_is_offered_to_a_peer_that_has_no_room_to_keep_it_warm` |
+| A current copy's rows go before all bulk | [uplink-budget](uplink-budget.md) | `only_a_copy_that_is_about_to_fall_behind_passes_a_replay` |
+| New chains avoid uplinks that owe copies | [uplink-budget](uplink-budget.md) | `a_new_chain_avoids_an_uplink_that_owes_copies_but_no_session_leaves_it_or_repairs_elsewhere_for_that` |
 | A hop that few hold whole has a tap | [copies](copies.md) | `both_standbys_of_a_hop_that_nobody_else_holds_whole_read_the_route` |
 | Copies' holders are drawn by lot | [copies](copies.md) | `holders_get_copies_in_proportion_to_their_speed` |
 | A lost standby is replaced at once | [copies](copies.md) | `a_lost_standby_is_replaced_at_once_and_the_next_after_a_rest` |

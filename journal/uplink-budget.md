@@ -1,8 +1,5 @@
 # One budget for each uplink
 
-> **Built, and not yet in the tree.** Commit 87334900ac02f45ed07077800668e60a68d8b568 holds the code that is described and measured here. Only the score has landed.
-> The last section says what remains.
-
 **Decision.** A peer keeps one account of its uplink (`server/uplink_budget.rs`): what its steady streams claim, what it has really sent, and what it owes to copies.
 Admission and quotes read the claims. Routes pay a toll for the rest, and drafts a price. The rows that keep a copy current go before all bulk, once it lacks 16.
 

@@ -50,7 +50,7 @@ inputs kept, and with shorter queues on the uplink. One seed's count swung from 
 losses with contexts of 1,100 positions. What is left to try must act before the loss: the cut, or fewer sessions on one rig. Neither was tried again, and nothing was run at full size.
 
 [Taps and copies](../copies.md) do act before the loss, and have mended the first cause: its test, `a_herd_resumes_in_time_when_two_peers_must_replace_one`, now holds on all 40 seeds.
-What is left is a herd whose copies have not filled. They go last on an uplink, and nothing keeps room for them there.
+What is left is a herd whose copies have not filled. [A budget for each uplink](../uplink-budget.md) has made those fewer, but a link that steps alone fill still has no room for them.
 
 Real processes show a second remainder (`python3 audit taps:1202 taps:1209`). The herd reached its copies in 0.3 s, but then went to and fro between two holders with thin links, and five
 sessions waited up to 11.5 s. 4fe21244 waits up to 21 s there. A simulated likeness of that world had no wait of over 1 s on 16 runs, so the cause is not known, and it has no test of its own.

@@ -79,6 +79,11 @@ impl<E> Outbox<E> {
         self.link.up_ms(bytes)
     }
 
+    /// What a message of one row is charged, in ms.
+    pub fn charged_row_ms(&self) -> f32 {
+        self.send_ms(charged_bytes(self.position_bytes))
+    }
+
     /// How many rows of `row_bytes` can be out within `gap`, which is the time until decode steps need the link.
     /// An idle link always takes one.
     pub fn room(&self, now: Time, gap: Duration, row_bytes: u32) -> u32 {

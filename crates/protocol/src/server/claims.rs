@@ -124,7 +124,8 @@ impl Server {
     }
 
     pub(super) fn is_saturated(&self) -> bool {
-        self.steady.is_saturated(self.batcher.speed.cost(), self.model.blocks, self.lag.is_overloaded())
+        let is_overloaded = self.lag.is_overloaded() || self.uplink.budget.is_spent();
+        self.steady.is_saturated(self.batcher.speed.cost(), self.model.blocks, is_overloaded)
     }
 
     pub(super) fn measure_load(&mut self, now: Time) {
@@ -144,7 +145,9 @@ impl Server {
             sessions: self.steady.sessions,
             steps_per_s: 1e3 * self.steady.steps_per_ms,
             bulk_share: self.bulk_share.update(now, self.batcher.bulk_time),
-            uplink_share: self.uplink_share.update(now, self.out.outbox.busy),
+            uplink_share: self.uplink.budget.busy_share(),
+            uplink_repaying_share: self.uplink.budget.repaying_share(),
+            uplink_steady_share: self.uplink.budget.steady_share(),
             draft_share: self.load.draft_share,
             token_ms: self.mean_token_ms(),
             compute_queue_ms: if self.span.is_empty() {
@@ -152,7 +155,8 @@ impl Server {
             } else {
                 self.batcher.queue_ms(self.conditions())
             },
-            uplink_queue_ms: self.uplink.queue_ms() / self.steady.uplink_left(),
+            uplink_queue_ms: self.uplink.queue_ms(),
+            uplink_owed_ms: self.uplink.budget.owed_ms(),
         };
     }
 }

@@ -90,10 +90,12 @@ impl Server {
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
-            let readers = if replica.spec.role == Role::Active { 2.0 } else { 0.0 };
-            if let Some(steps) = replica.steps(now, readers * row_ms) {
-                self.steady.add(steps, self.batcher.speed.cost(), self.model.blocks);
+            if let Some(steps) = replica.steps(now) {
+                let (cost, blocks) = (self.batcher.speed.cost(), self.model.blocks);
+                self.steady.add(steps, cost, blocks);
+                self.uplink.claim(now, &self.out, replica, steps.owed_per_ms(cost, blocks));
             }
+            self.load.uplink_steady_share = self.uplink.budget.steady_share();
             (self.load.sessions, self.load.steps_per_s) =
                 (self.steady.sessions, 1e3 * self.steady.steps_per_ms);
         }
@@ -115,7 +117,7 @@ impl Server {
     pub(super) fn send_status(&mut self, now: Time, id: ReplicaId) {
         let Some(replica) = self.table.live.get(&id) else { return };
         let row_ms = self.out.row_ms();
-        let uplink_ms = self.uplink.ahead_ms(replica, row_ms) / self.steady.uplink_left();
+        let uplink_ms = self.uplink.ahead_ms(replica, row_ms);
         let lacking = replica.promised().saturating_sub(replica.inputs.end());
         let downlink_ms = self.downlink_queue_ms(
             replica.open.span,
@@ -273,7 +275,7 @@ impl Server {
         let sent_rows = if class <= Class::Repair { demand.owed_rows } else { rows };
         let send_ms = sent_rows as f32 * self.out.row_ms();
         let quote_ms = |work_ms, send_ms| {
-            let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms) / self.steady.uplink_left();
+            let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms);
             self.batcher.quote_ms(self.conditions(), ranked, demand, client, work_ms).max(uplink_ms)
         };
         let short_ms = to_ms(SHORT_PREFILL);

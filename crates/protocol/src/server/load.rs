@@ -8,8 +8,6 @@ use crate::{Cost, Time};
 
 /// A few sessions fill any machine that is their only brake, so this many are let in whatever the load.
 const ALWAYS_ADMITTED: u16 = 16;
-/// Newcomers are refused once the steady streams take this share of the uplink. The rest is for prefills and repairs.
-const MOST_STEADY_UPLINK: f32 = 0.6;
 /// One token of all its sessions must not take longer than this, or a peer admits no more.
 const LONGEST_ROUND: Duration = Duration::from_millis(2500);
 /// A peer's load is averaged over about this long.
@@ -25,17 +23,12 @@ pub(super) struct SteadyLoad {
     pub decoding_steps_per_ms: f32,
     /// The fewest blocks that one of those passes here, if its pace is slow.
     pub shortest_hop: Option<u16>,
-    uplink_share: f32,
-    /// The part of that which is only claimed: the steps have long been coming much more slowly.
-    unused_uplink_share: f32,
 }
 
 /// One replica's steps.
 #[derive(Clone, Copy)]
 pub(super) struct Steps {
     pub pace_ms: f32,
-    /// What each takes on the uplink, for all its readers.
-    pub send_ms: f32,
     pub blocks: u16,
     pub kind: StepKind,
 }
@@ -52,7 +45,6 @@ impl SteadyLoad {
     /// Counts a replica, on a peer that has this `cost`, of a model with so many `blocks`.
     pub fn add(&mut self, steps: Steps, cost: Cost, blocks: u16) {
         let pace_ms = believed_pace_ms(steps, cost, blocks);
-        self.uplink_share += steps.send_ms / pace_ms.max(to_ms(FASTEST_OWED_PACE));
         if steps.kind != StepKind::Standby {
             self.sessions = self.sessions.saturating_add(1);
             self.steps_per_ms += 1.0 / pace_ms;
@@ -66,26 +58,19 @@ impl SteadyLoad {
         }
     }
 
-    /// Notes that the `steps` of a replica that has been counted are in fact at least `pace_ms` apart.
-    pub fn discount(&mut self, steps: Steps, pace_ms: f32, cost: Cost, blocks: u16) {
-        let claimed_ms = believed_pace_ms(steps, cost, blocks).max(to_ms(FASTEST_OWED_PACE));
-        self.unused_uplink_share += steps.send_ms / claimed_ms - steps.send_ms / claimed_ms.max(pace_ms);
-    }
-
-    /// The share of the uplink that is left for bulk.
-    pub fn uplink_left(&self) -> f32 {
-        1.0 - self.uplink_share.min(0.9)
-    }
-
-    /// Whether the peer has all the decode steps that it can carry. Its event loop may be what `is_overloaded`.
+    /// Whether the peer has all the decode steps that it can carry. Its event loop or its uplink may be what `is_overloaded`.
     pub fn is_saturated(&self, cost: Cost, blocks: u16, is_overloaded: bool) -> bool {
         // One token of every session, were all hops as busy as this one.
         let round_ms = |sessions: u16| f32::from(blocks) * cost.block_ms(sessions.into());
         let is_too_slow = round_ms(self.sessions) > to_ms(LONGEST_ROUND).max(round_ms(2 * ALWAYS_ADMITTED));
-        self.sessions >= ALWAYS_ADMITTED
-            && (is_too_slow
-                || self.uplink_share - self.unused_uplink_share > MOST_STEADY_UPLINK
-                || is_overloaded)
+        self.sessions >= ALWAYS_ADMITTED && (is_too_slow || is_overloaded)
+    }
+}
+
+impl Steps {
+    /// How many it claims to bring in a ms, on a peer that has this `cost`, of a model with so many `blocks`.
+    pub fn owed_per_ms(self, cost: Cost, blocks: u16) -> f32 {
+        1.0 / believed_pace_ms(self, cost, blocks).max(to_ms(FASTEST_OWED_PACE))
     }
 }
 
@@ -106,6 +91,10 @@ impl BusyShare {
         BusyShare { share: 0.0, read: (now, Duration::ZERO) }
     }
 
+    pub fn share(&self) -> f32 {
+        self.share
+    }
+
     pub fn update(&mut self, now: Time, total: Duration) -> f32 {
         let (then, before) = std::mem::replace(&mut self.read, (now, total));
         let (elapsed, memory) = ((now - then).as_secs_f32(), LOAD_MEMORY.as_secs_f32());
@@ -120,19 +109,17 @@ mod tests {
 
     const COST: Cost = Cost { step_ms: 1.0, position_ms: 0.01, context_ms: 0.0 };
 
-    fn is_saturated(sessions: u16, send_ms: f32, is_overloaded: bool) -> bool {
+    fn is_saturated(sessions: u16, is_overloaded: bool) -> bool {
         let mut load = SteadyLoad::default();
-        (0..sessions).for_each(|_| {
-            load.add(Steps { pace_ms: 200.0, send_ms, blocks: 8, kind: StepKind::Decoding }, COST, 8)
-        });
+        (0..sessions)
+            .for_each(|_| load.add(Steps { pace_ms: 200.0, blocks: 8, kind: StepKind::Decoding }, COST, 8));
         load.is_saturated(COST, 8, is_overloaded)
     }
 
     #[test]
     fn a_full_uplink_or_a_late_event_loop_keeps_newcomers_out_but_never_the_first_few() {
-        assert!(!is_saturated(100, 1.0, false));
-        assert!(is_saturated(100, 1.5, false) && is_saturated(100, 1.0, true));
-        assert!(!is_saturated(ALWAYS_ADMITTED - 1, 100.0, true));
+        assert!(!is_saturated(100, false) && is_saturated(100, true));
+        assert!(!is_saturated(ALWAYS_ADMITTED - 1, true));
     }
 
     #[test]

@@ -86,9 +86,7 @@ impl Server {
         let bulk: f32 =
             WEIGHTS.iter().map(|&(class, weight)| weight * self.batcher.waiting(class) as f32).sum();
         let delayed = (BATCHES_PER_STEP * riders).min(others) / time_left + bulk;
-        let link_left = (1.0 - self.load.uplink_share).max(0.02);
-        let on_link = (1.0 - link_left) * (1.0 / link_left + riders / 2.0);
-        let to_send = self.out.row_ms() * (1.0 + on_link.min(others) / link_left);
+        let to_send = self.out.row_ms() * self.uplink.budget.delayed_rows(riders, others);
         self.out.price = Price { per_block: cost.position_ms * (1.0 + delayed), to_send };
     }
 }

@@ -81,7 +81,8 @@ fn for_replays(holders: &[&Advert], position_bytes: u32) -> f32 {
         let (send_ms, compute_ms) = (it.link.up_ms(position_bytes), row_ms(it, lost.span, length));
         let in_time_ms = to_ms(LONGEST_REPAIR).max(2.0 * length * send_ms.max(compute_ms));
         let decode_share = it.load.steps_per_s / 1e3 * row_ms(it, it.span, length);
-        let rate = ((1.0 - it.load.uplink_share) / send_ms).min((1.0 - decode_share).max(0.0) / compute_ms);
+        let rate =
+            ((1.0 - it.load.uplink_steady_share) / send_ms).min((1.0 - decode_share).max(0.0) / compute_ms);
         USABLE_RATE * rate * in_time_ms
     };
     let others = holders.iter().filter(|it| it.contact.id != lost.contact.id);

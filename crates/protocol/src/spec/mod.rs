@@ -9,7 +9,7 @@ mod streams;
 use relay_model::{History, ModelInfo, Sampling};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::room::{COPIES_FILL, FULL_UPLINK, GROWTH_POSITIONS, STANDBYS_FILL};
+pub(crate) use self::room::{COPIES_FILL, GROWTH_POSITIONS, MOST_BUSY, STANDBYS_FILL};
 pub use self::room::{Demand, Load, Refusal, Starving};
 pub use self::streams::{Source, Subscribe, Subscription};
 use crate::{ReplicaId, Secret, Span};

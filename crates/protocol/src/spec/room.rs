@@ -13,7 +13,9 @@ pub(crate) const STANDBYS_FILL: f32 = 0.75;
 /// They are taken until this share of the memory for rows is claimed, likewise.
 pub(crate) const COPIES_FILL: f32 = 0.9;
 /// An uplink that sends for this share of the time has little left for bulk.
-pub(crate) const FULL_UPLINK: f32 = 0.8;
+const FULL_UPLINK: f32 = 0.8;
+/// Queues are priced as if nothing were ever busier than this.
+pub(crate) const MOST_BUSY: f32 = 0.9;
 
 /// How much work and room a session brings to each of its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +79,13 @@ pub struct Load {
     pub bulk_share: f32,
     /// The share of the last few seconds in which its uplink was sending.
     pub uplink_share: f32,
-    /// The share that it spent on drafts, which would give way to other work.
+    /// The part of that in which it sent rows that it owed, which give way to all others.
+    #[serde(default)]
+    pub uplink_repaying_share: f32,
+    /// The share of its uplink that its sessions need without drafts: for steps, and to keep copies current.
+    #[serde(default)]
+    pub uplink_steady_share: f32,
+    /// The share of the last few seconds that it spent on drafts, which would give way to other work.
     #[serde(default)]
     pub draft_share: f32,
     /// What a token takes in its sessions, on average.
@@ -87,6 +95,9 @@ pub struct Load {
     pub compute_queue_ms: f32,
     /// The repairs and prefills that it has yet to send.
     pub uplink_queue_ms: f32,
+    /// The time on its uplink of the rows that copies and migrations lack.
+    #[serde(default)]
+    pub uplink_owed_ms: f32,
 }
 
 impl Demand {
@@ -122,7 +133,7 @@ impl Load {
     }
 
     pub(crate) fn is_uplink_full(&self) -> bool {
-        self.uplink_share >= FULL_UPLINK
+        self.uplink_share - self.uplink_repaying_share >= FULL_UPLINK
     }
 
     pub(crate) fn is_valid(&self) -> bool {
@@ -135,11 +146,20 @@ impl Load {
             self.token_ms,
             self.compute_queue_ms,
             self.uplink_queue_ms,
+            self.uplink_owed_ms,
         ]
         .into_iter()
         .all(is_sane)
-            && [self.cache_share, self.rows_share, self.bulk_share, self.uplink_share, self.draft_share]
-                .iter()
-                .all(|it| (0.0..=1.0).contains(it))
+            && [
+                self.cache_share,
+                self.rows_share,
+                self.bulk_share,
+                self.uplink_share,
+                self.uplink_repaying_share,
+                self.uplink_steady_share,
+                self.draft_share,
+            ]
+            .iter()
+            .all(|it| (0.0..=1.0).contains(it))
     }
 }

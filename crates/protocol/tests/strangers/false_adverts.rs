@@ -362,7 +362,13 @@ fn admitted_beside(caches: &[u32], is_full: bool, hears: impl Fn(&Message) -> bo
     let other = |(nth, &cache)| Bench::sized(node(nth), BLOCKS, 1.0, cache);
     let mut others: Vec<Bench> = (100..).zip(caches).map(other).collect();
     let boast = |advert: &Advert| {
-        let load = Load { spare_positions: 0, sessions: 16, uplink_share: 1.0, ..advert.load };
+        let load = Load {
+            spare_positions: 0,
+            sessions: 16,
+            uplink_share: 1.0,
+            uplink_steady_share: 1.0,
+            ..advert.load
+        };
         signed(Advert { load: if is_full { load } else { advert.load }, ..advert.clone() })
     };
     for other in &others {

@@ -370,8 +370,8 @@ impl Pipeline {
             )
         };
         let link_ms = |pair: &[&Replica]| {
-            let row_ms = shared.cost_model.row_send_ms(&pair[0].advert, length, pair[1].advert.coordinates);
-            (length - pair[1].progress(length).0) as f32 * row_ms
+            let rows = length - pair[1].progress(length).0;
+            shared.cost_model.prompt_send_ms(&pair[0].advert, rows, pair[1].advert.coordinates)
         };
         let times: Vec<_> = hops.iter().map(time).collect();
         let send_ms = hops.windows(2).map(link_ms).fold(0.0, f32::max);

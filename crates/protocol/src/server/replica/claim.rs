@@ -75,8 +75,8 @@ impl Replica {
         self.lease.lapsed(now, lapse, hoarded, capacity)
     }
 
-    /// What it adds to the steady load, if each row that it makes takes `send_ms` on the uplink.
-    pub fn steps(&self, now: Time, send_ms: f32) -> Option<Steps> {
+    /// What it adds to the steady load.
+    pub fn steps(&self, now: Time) -> Option<Steps> {
         let kind = match self.spec.role {
             Role::Standby => StepKind::Standby,
             Role::Active if self.computed + BACKGROUND_ROWS < self.spec.demand.length => StepKind::CatchingUp,
@@ -84,7 +84,6 @@ impl Replica {
         };
         self.lease.is_live().then(|| Steps {
             pace_ms: self.believed_pace_ms(now),
-            send_ms,
             blocks: self.open.span.len(),
             kind,
         })

@@ -193,7 +193,7 @@ impl Replica {
 
     /// Whether a reader that a session waits for has bulk in the uplink's queue.
     pub fn is_replaying(&self) -> bool {
-        self.readers.iter().any(|reader| reader.queued.is_some_and(|class| class != Class::Background))
+        self.readers.iter().any(|reader| matches!(reader.queued, Some(Class::Repair | Class::Prefill)))
     }
 
     /// Ends all its streams, and keeps only what another replica could start from.

@@ -142,7 +142,14 @@ impl Replica {
         let feed = Feed::new(subscription);
         let mut feed = if key.0 == self.client { feed.starting_slowly() } else { feed };
         feed.takes_drafts = key.0 != self.client || self.is_last;
-        self.readers.push(Reader { key, feed, is_tap, expires: now + LEASE, queued: None });
+        self.readers.push(Reader {
+            key,
+            feed,
+            is_tap,
+            expires: now + LEASE,
+            queued: None,
+            is_current: false,
+        });
     }
 
     /// The class in which the bulk for the reader at `index` waits for the uplink.

@@ -43,6 +43,8 @@ pub(in crate::server) struct Reader {
     pub expires: Time,
     /// The class in which it waits for the uplink.
     pub queued: Option<Class>,
+    /// It has had nearly all rows since the replica caught up, and has not fallen behind again.
+    pub is_current: bool,
 }
 
 impl Reader {
