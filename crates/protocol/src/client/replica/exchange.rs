@@ -18,6 +18,8 @@ pub(in crate::client) struct Exchange {
     rewired_by: u32,
     /// The serial that the last status named.
     heard: u32,
+    /// The earliest spec that may yet get a stale answer.
+    earliest: Option<Sent>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -131,6 +133,19 @@ impl Exchange {
             self.rewired_by = sent.serial;
         }
         (self.state, self.is_due) = (State::Asked(sent), false);
+        self.earliest.get_or_insert(sent);
+    }
+
+    /// Whether a stale status shows that rows were lost, which are then taken to be sent again.
+    pub(super) fn finds_lost_rows(&mut self, serial: u32, received: u32) -> bool {
+        let State::Asked(latest) = &mut self.state else { return false };
+        let Some(answered) = self.earliest.filter(|it| it.serial <= serial) else { return false };
+        let is_lost = received < answered.fed;
+        if is_lost {
+            latest.fed = latest.fed.min(received);
+        }
+        self.earliest = Some(*latest);
+        is_lost
     }
 
     /// Takes a status that names this `serial`. None if no spec was ever sent.
@@ -143,6 +158,7 @@ impl Exchange {
         };
         if reply == Reply::Answer {
             (self.state, self.is_leaving_source) = (State::Answered(sent), false);
+            self.earliest = None;
         }
         (self.heard, self.repeats) = (serial, 0);
         Some((reply, sent))
@@ -184,6 +200,16 @@ mod tests {
         (0..2).for_each(|_| send(&mut exchange, false));
         let replies = [1, 2, 2].map(|serial| exchange.on_status(serial).map(|it| it.0));
         assert_eq!(replies, [Reply::Stale, Reply::Answer, Reply::Unasked].map(Some));
+    }
+
+    #[test]
+    fn lost_rows_are_found_once_though_every_answer_is_stale() {
+        let mut exchange = Exchange::default();
+        for serial in 1..=3 {
+            exchange.on_sent(Sent { wiring: WIRING, serial, at: Time::ZERO, length: 5, fed: 5 }, false);
+        }
+        assert_eq!([0, 1, 2].map(|serial| exchange.finds_lost_rows(serial, 4)), [false, true, false]);
+        assert_eq!(exchange.on_status(3).map(|(_, sent)| sent.fed), Some(4), "they are on their way again");
     }
 
     #[test]

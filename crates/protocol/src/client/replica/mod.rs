@@ -465,7 +465,11 @@ impl Replica {
             self.reused = status.computed;
         }
         let lacks_fed_rows = status.received < sent.fed;
-        let has_lost_rows = reply == Reply::Answer && lacks_fed_rows;
+        let has_lost_rows = match reply {
+            Reply::Answer => lacks_fed_rows,
+            Reply::Stale => self.exchange.finds_lost_rows(status.serial, status.received),
+            Reply::Unasked => false,
+        };
         self.feeder.on_status(status.received, has_lost_rows, self.advert.link.down_mbit);
         let row_ms =
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
