@@ -17,7 +17,7 @@ use crate::{Coordinates, NodeId, Rows, Status, Time};
 const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
 /// The link between two hops has failed once the source has answered the client but not its reader for this long, beyond a dial.
 const LINK_SILENCE: Duration = Duration::from_secs(1);
-/// The client carries a hop's rows once that has not heard its source for this long, unless their time-outs alone are longer.
+/// The client carries a hop's rows once that has not heard its source for this long, unless their time-outs or its dial take longer.
 const BRIDGE_PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Pipeline {
@@ -43,7 +43,7 @@ impl Pipeline {
         let silence = Duration::from_millis(status.source_silent_ms.into());
         let silence = silence_of_link(now, shared, [link.source, link.reader], silence);
         let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
-        let patience = (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts));
+        let patience = (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts).max(dial(source, reader)));
         let is_cut =
             progress.delivered > 0 && cut_after(shared, source, reader).is_some_and(|it| silence > it);
         let is_lasting = is_cut || silence > patience;
@@ -124,9 +124,14 @@ fn silence_of_link(now: Time, shared: &Shared, ends: [NodeId; 2], silence: Durat
 
 /// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
 fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Duration> {
-    let between_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
     let is_full = shared.cost_model.load(&source.advert).is_uplink_full();
-    (!is_full).then(|| LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms))
+    (!is_full).then(|| LINK_SILENCE + dial(source, reader))
+}
+
+/// How long a `reader` needs for its first answer from its `source`.
+fn dial(source: &Replica, reader: &Replica) -> Duration {
+    ROUND_TRIPS_OF_A_DIAL
+        * from_ms(Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates))
 }
 
 #[cfg(test)]
