@@ -10,7 +10,7 @@ use super::cut_links::Link;
 use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
-use crate::time::from_ms;
+use crate::time::{from_ms, to_ms};
 use crate::{Coordinates, NodeId, Rows, Status, Time};
 
 /// A hop's first question to its source waits for the handshakes.
@@ -24,6 +24,15 @@ impl Pipeline {
     /// Whether several of its peers cannot reach each other, so that a new hop would probably have to be replayed over bridges.
     pub fn is_across_a_cut(&self, now: Time) -> bool {
         self.cut_links.show_a_cut(now)
+    }
+
+    /// Gives a `reader` the time to dial its new `source`, before either is thought to hold the session up.
+    pub(super) fn allow_for_dial(&mut self, shared: &Shared, reader: u32, source: u32) {
+        let Some((from, to)) = self.replicas.get(source).zip(self.replicas.get(reader)) else { return };
+        // Whatever their coordinates say, they are no further apart than by way of the client.
+        let most = ROUND_TRIPS_OF_A_DIAL * (shared.round_trip(&from.advert) + shared.round_trip(&to.advert));
+        let dial_ms = to_ms(dial(from, to).min(most));
+        self.replicas.get_mut(reader).expect("just seen").delays.dial_ms = dial_ms;
     }
 
     /// Takes what a status says of the way from its replica's source, and puts a bridge up or takes it down.

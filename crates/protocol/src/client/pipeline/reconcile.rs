@@ -470,6 +470,7 @@ impl Pipeline {
         }
         if let Some(source) = new_source {
             self.replicas.on_rewired(epoch, source);
+            self.allow_for_dial(shared, epoch, source);
         }
     }
 

@@ -27,6 +27,8 @@ pub(in crate::client) struct Delays {
     input: Overrun,
     /// The part of that which is an earlier source's.
     earlier_input_ms: f32,
+    /// How long it may need to dial a source that it was given in this wait.
+    pub dial_ms: f32,
     /// Whether the time without inputs has been put down to the link from its source.
     was_bridged: bool,
     /// Since when its source has had bulk waiting for it, and how many rows it had then.
@@ -146,7 +148,7 @@ impl Delays {
             return (0.0, 0.0);
         }
         let allowance_ms = allowance_ms();
-        ((own_ms - allowance_ms).max(0.0), (self.input.ms - allowance_ms).max(0.0))
+        ((own_ms - allowance_ms).max(0.0), (self.input.ms - allowance_ms - self.dial_ms).max(0.0))
     }
 }
 
