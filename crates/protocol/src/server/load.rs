@@ -11,7 +11,7 @@ const ALWAYS_ADMITTED: u16 = 16;
 /// One token of all its sessions must not take longer than this, or a peer admits no more.
 const LONGEST_ROUND: Duration = Duration::from_millis(2500);
 /// A peer's load is averaged over about this long.
-const LOAD_MEMORY: Duration = Duration::from_secs(10);
+pub(crate) const LOAD_MEMORY: Duration = Duration::from_secs(10);
 
 /// What the running replicas bring, ms after ms.
 #[derive(Clone, Copy, Default)]
