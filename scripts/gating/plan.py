@@ -11,6 +11,8 @@ VARIANTS = {
     # Only the real transport loses packets, and takes CPU time.
     "ideal": ["--set", "network.real_transport=false", "--set", "network.loss=0", "--set", "network.clients_per_core=1"],
     "no-gossip": ["--set", "network.real_transport=true", "--strategy", "gossip=false"],
+    # Any scenario with the drafter of lanternfish-drafts.toml, held to its own records.
+    "drafts": ["--set", "network.real_transport=true", "--set", "drafts.draft_ms=20", "--set", "drafts.prompt_ms=2"],
 }
 
 MAIN_JOB = "lanternfish"
