@@ -29,7 +29,7 @@ def generate(swarm, *flags):
     return run("generate", "--join", swarm.join, "--ids", "1,2,3", "--temperature", "0.8", "--max-tokens", "40", *flags)
 
 
-def test_generate_tells_of_its_trips_only_if_it_has_a_drafter(slow_swarm):
+def test_generate_tells_of_its_trips_if_a_drafter_is_named(slow_swarm):
     expected = reference([1, 2, 3], 40, seed=0, temperature=0.8)
     *_, plain = map(json.loads, generate(slow_swarm, "--json").stdout.splitlines())
     assert plain == {"event": "done", "digest": expected["digest"]}
@@ -82,7 +82,8 @@ def test_every_drafter_gives_the_references_answers_while_a_peer_is_killed(talke
     with Swarm(talker_folder) as swarm, ThreadPoolExecutor(12) as pool:
         swarm.serve("0..4", SLOW_ROWS)
         victim = swarm.serve("4..8", SLOW_ROWS)
-        gateways = [swarm.gateway(f"--draft {draft}") for draft in [talker_folder, other, "lookup"]]
+        # The last has lookup, by default.
+        gateways = [swarm.gateway(flags) for flags in [f"--draft {talker_folder}", f"--draft {other}", ""]]
         answers = [(rules, pool.submit(chat, gateway, rules)) for gateway in gateways for rules in kinds]
         until(lambda: all(gateway.metric("gateway_tokens_total") > 40 for gateway in gateways))
         victim.kill()

@@ -70,7 +70,7 @@ def test_a_terminal_shows_the_chain_the_pace_and_a_repair_below_unbroken_text(sw
     assert re.fullmatch(
         rf"repaired after token \d+: {heir.peer[-6:]} took over 4..8\n"
         rf"chain: {first.peer[-6:]} 0..4 > {heir.peer[-6:]} 4..8\n"
-        rf"done: 300 tokens, [\d.]+ms a token, digest {expected['digest']}\n"
+        rf"done: 300 tokens, (?:[\d.]+ a trip, )?[\d.]+ms a token, digest {expected['digest']}\n"
         r"cut short at 300 tokens; --max-tokens allows more",
         summary,
     )
@@ -123,7 +123,7 @@ def test_a_lab_run_ends_in_a_table(tmp_path):
 def test_a_pipe_gets_only_the_tokens_and_plain_notes(gateway):
     piped = run("generate", "--join", gateway.address, "--ids", "1,2", "--max-tokens", "50", text=True)
     assert piped.stdout == " ".join(map(str, reference([1, 2], 50)["tokens"])) + "\n"
-    assert re.fullmatch(r"route: [\w.> ]+\ndone: 50 tokens, digest \w+\ncut short.*\n", piped.stderr)
+    assert re.fullmatch(r"route: [\w.> ]+\ndone: 50 tokens, (?:[\d.]+ a trip, )?digest \w+\ncut short.*\n", piped.stderr)
 
 
 def test_bash_completes_commands_and_flags():

@@ -131,6 +131,7 @@ async fn answer(
         request.max_tokens = request.max_tokens.min(room.max(1));
 
         let mut transcript = Transcript::start(client, watch, request, format, Show::Answer, output);
+        transcript.always_tells_trips = generation.draft.is_named();
         let result = tokio::select! {
             result = transcript.until_end() => result,
             _ = tokio::signal::ctrl_c(), if may_interrupt => Ok(transcript.interrupt()?),

@@ -10,12 +10,9 @@ use crate::swarm;
 
 #[derive(clap::Args)]
 pub struct DraftFlag {
-    /// Guess tokens, so that one trip through the chain yields several; no answer changes. `lookup` guesses that a text repeats itself. A MODEL is a small one with the same vocabulary, named as for --model, and runs here
-    // Off by default. With a model, a trip yields about three tokens, and with lookup up to several in edits and summaries.
-    // The default becomes `lookup` once the gate shows that drafts take only what repairs can spare. Until then, turn it on
-    // where peers are far apart and have room. See journal/drafter.md.
-    #[arg(long, env = "RELAY_DRAFT", value_name = "MODEL|lookup|none", default_value = "none")]
-    draft: Source,
+    /// Guess tokens, so that one trip through the chain yields several; no answer changes. `lookup` guesses that a text repeats itself. A MODEL is a small one with the same vocabulary, named as for --model, and runs here [default: lookup]
+    #[arg(long, env = "RELAY_DRAFT", value_name = "MODEL|lookup|none")]
+    draft: Option<Source>,
 }
 
 #[derive(Clone)]
@@ -41,9 +38,14 @@ impl FromStr for Source {
 }
 
 impl DraftFlag {
+    /// Whether the user has chosen a drafter, and so wants to hear what it has gained.
+    pub fn is_named(&self) -> bool {
+        self.draft.is_some()
+    }
+
     /// The drafter for the swarm's model, whose ends are loaded.
     pub fn load(&self, target: &Model, output: Output) -> anyhow::Result<Option<Drafter>> {
-        match &self.draft {
+        match self.draft.as_ref().unwrap_or(&Source::Lookup) {
             Source::None => Ok(None),
             Source::Lookup => Ok(Some(Drafter::lookup(target))),
             Source::Model(spec) => {

@@ -72,6 +72,7 @@ pub async fn run(
         show,
         output,
     );
+    transcript.always_tells_trips = generation.draft.is_named();
     let result = transcript.until_end().await;
     transcript.tell_if_cut_short();
     drop(transcript);

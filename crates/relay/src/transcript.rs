@@ -46,6 +46,8 @@ pub struct Transcript {
     generated: Generated,
     /// `None` without drafts.
     trips: Option<Trips>,
+    /// Otherwise only people are told of them, and only if a draft was sent.
+    pub always_tells_trips: bool,
     max_tokens: u32,
 }
 
@@ -76,6 +78,7 @@ impl Transcript {
             unverified: Vec::new(),
             generated: Generated::default(),
             trips: None,
+            always_tells_trips: false,
         }
     }
 
@@ -184,10 +187,12 @@ impl Transcript {
                 self.generated.digest = digest;
                 let pace = self.live.as_ref().and_then(Live::pace).map(|pace| format!(", {pace}"));
                 self.end_tokens()?;
-                self.output.event(&Event::Done { digest: digest.to_string(), trips: self.trips })?;
+                let trips = self.trips.filter(|_| self.always_tells_trips);
+                self.output.event(&Event::Done { digest: digest.to_string(), trips })?;
+                let trips = trips.or(self.trips.filter(|all| all.rows > all.trips));
                 let tokens = count(self.generated.tokens.len(), "token");
                 let a_trip = |all: Trips| self.generated.tokens.len() as f32 / all.trips as f32;
-                let a_trip = self.trips.map(|all| format!(", {:.1} a trip", a_trip(all))).unwrap_or_default();
+                let a_trip = trips.map(|all| format!(", {:.1} a trip", a_trip(all))).unwrap_or_default();
                 let summary = format!("done: {tokens}{a_trip}{}, digest {digest}", pace.unwrap_or_default());
                 self.note(style(summary).for_stderr().dim())?;
                 return Ok(false);
