@@ -22,7 +22,7 @@ pub(super) fn choose(shared: &mut Shared, own: &[Replica], advert: &Advert, span
     let others = Vec::from_iter(others.map(|it| it.span));
     let holders = |start, end| others.iter().filter(|it| it.covers(Span::new(start, end))).count() as f32;
     let (middle, whole) = (span.start + span.len() / 2, holders(span.start, span.end));
-    if whole >= COMMON_SPAN * holders(middle, middle + 1) {
+    if whole >= crate::knob("cs", COMMON_SPAN) * holders(middle, middle + 1) {
         return None;
     }
     let gain = |tap| holders(span.start, tap).min(holders(tap, span.end)) - whole;

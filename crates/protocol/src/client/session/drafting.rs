@@ -71,8 +71,12 @@ impl Drafting {
         let (trip_ms, typical_ms) = (stream.pace.mean_ms(), shared.cost_model.typical_token_ms());
         let so_far_ms = to_ms(now - self.asked) + PRIOR_TOKENS * typical_ms.unwrap_or(trip_ms);
         let token_ms = so_far_ms / (stream.delivered() as f32 + PRIOR_TOKENS);
+        let left = (stream.request.max_tokens - stream.delivered()) as f32;
+        let prior = crate::knob("pr", 100.0).min(left * crate::knob("pl", 1e9));
+        let bid_ms = (to_ms(now - self.asked) + prior * typical_ms.unwrap_or(trip_ms))
+            / (stream.delivered() as f32 + prior);
         self.bid =
-            typical_ms.map_or(1.0, |it| (token_ms / it).powi(BID_POWER).clamp(*BIDS.start(), *BIDS.end()));
+            typical_ms.map_or(1.0, |it| (bid_ms / it).powi(BID_POWER).clamp(*BIDS.start(), *BIDS.end()));
         (trip_ms / token_ms).clamp(1.0, (1 + MOST_DRAFTS) as f32)
     }
 
@@ -82,7 +86,7 @@ impl Drafting {
             // The drafter reads the prompt while the chain does.
             (Phase::Prefilling, _) => self.guesses.len() == 0,
             (Phase::Decoding, Some(price_ms)) => {
-                let least = least_chance(price_ms, self.bid * stream.pace.mean_ms());
+                let least = least_chance(price_ms * crate::knob("pm", 1.0), self.bid * stream.pace.mean_ms());
                 self.extend(&mut stream.tokens, least, MOST_DRAFTS.min(window).min(self.credit.rows()))
             }
             _ => false,
@@ -102,13 +106,14 @@ impl Drafting {
             }
             last = chance;
         }
-        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() >= LEAST_CHANCE_TO_GO_ON
+        tokens.end() + self.guesses.len() < end
+            && last * self.guesses.trust() >= LEAST_CHANCE_TO_GO_ON.min(least * crate::knob("go", 9.0))
     }
 }
 
 /// The chance at which a draft's gain, a trip that is `worth_ms`, makes up for its `price_ms` when it is wrong.
 fn least_chance(price_ms: f32, worth_ms: f32) -> f32 {
-    ((1.0 + PRICE_OF_HASTE) * price_ms / (price_ms + worth_ms)).max(LEAST_CHANCE)
+    ((1.0 + PRICE_OF_HASTE) * price_ms / (price_ms + worth_ms)).max(crate::knob("lc", LEAST_CHANCE))
 }
 
 #[cfg(test)]
