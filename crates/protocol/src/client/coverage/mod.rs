@@ -50,6 +50,8 @@ pub(super) struct Coverage {
 pub(super) struct Query {
     pub blocks: Span,
     pub since: Time,
+    /// For how long the client's brake then held the token back, and so put the first question off.
+    pub rest: Duration,
     /// For how long the swarm may go unseen. Blocks whose holders have all been silent for a while get no more than [`HOLE_NOTICE`].
     pub patience: Duration,
     /// Whether its user has been told of a hole, which then stays until it is disproved.
@@ -100,7 +102,7 @@ impl Coverage {
     /// What to ask for a waiting session, which must keep calling this from [`WHOLE_FOR`] into its wait.
     pub fn questions(&mut self, now: Time, view: View<'_>, query: Query) -> Questions {
         let (watch, answers) = self.watches.entry(query.blocks.end).or_default();
-        watch.on_asked(now);
+        watch.on_asked(now, query.rest);
         watch.on_wait(now, query.since);
         let is_due = watch.is_round_due(now, query.since);
         if (is_due || watch.is_close(now, query.since)) && self.presences.answers() > *answers {
@@ -418,7 +420,8 @@ mod tests {
     fn a_last_holder_has_a_moment_to_answer_however_long_the_swarm_has_gone_unseen() {
         let mut shared = Shared::knowing((1..=9).map(|name| holder(name, ALL)));
         shared.silence(1..=7);
-        let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+        let query =
+            Query { blocks: ALL, since: at(0), rest: Duration::ZERO, patience: HOLE_NOTICE, is_told: false };
         // A witness whose answers prove no instant.
         for ms in (5000..=10_000).step_by(250) {
             shared.coverage.presences.on_suspect(id(8));
@@ -434,7 +437,8 @@ mod tests {
     #[test]
     fn a_connection_that_has_just_broken_is_no_hole_however_long_a_proof_has_been_hindered() {
         let mut shared = Shared::knowing([holder(1, ALL)]);
-        let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+        let query =
+            Query { blocks: ALL, since: at(0), rest: Duration::ZERO, patience: HOLE_NOTICE, is_told: false };
         for ms in (1000..=6000).step_by(250) {
             shared.coverage.presences.on_suspect(id(1));
             shared.on_answer(at(ms), id(1), None);
@@ -454,7 +458,13 @@ mod tests {
             let mut shared = Shared::knowing([holder(1, FRONT), holder(2, BACK)]);
             shared.detector.expect(at(0), id(2), None, None);
             shared.detector.on_lost(at(0), id(2));
-            let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+            let query = Query {
+                blocks: ALL,
+                since: at(0),
+                rest: Duration::ZERO,
+                patience: HOLE_NOTICE,
+                is_told: false,
+            };
             let rounds = (1000..=4500).step_by(250).map(|ms| {
                 shared.coverage.on_received(at(ms), Duration::from_secs(1));
                 if is_answered {
@@ -484,7 +494,13 @@ mod tests {
             let Shared { discovery, detector, lag, coverage, .. } = &mut shared;
             let view =
                 View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
-            let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+            let query = Query {
+                blocks: ALL,
+                since: at(0),
+                rest: Duration::ZERO,
+                patience: HOLE_NOTICE,
+                is_told: false,
+            };
             (1000..=4500).step_by(250).for_each(|ms| drop(coverage.questions(at(ms), view, query)));
             assert_eq!(coverage.hole(at(4500), view, query).is_some(), is_hole);
         }

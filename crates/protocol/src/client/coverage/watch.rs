@@ -32,9 +32,10 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    pub fn on_asked(&mut self, now: Time) {
+    pub fn on_asked(&mut self, now: Time, rest: Duration) {
         let (began, last) = self.asked;
-        self.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
+        self.asked =
+            (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR + rest) } else { began }, now);
     }
 
     /// Notes a wait that has lasted `since` then. One that has missed its turn to ask has ended.
@@ -147,12 +148,19 @@ mod tests {
     }
 
     #[test]
+    fn a_rest_before_the_first_question_does_not_put_the_notice_off() {
+        let mut watch = Watch::default();
+        watch.on_asked(at(9600), Duration::from_millis(600));
+        assert_eq!(watch.unproven_for(at(9600), at(8000)), Duration::from_millis(1600));
+    }
+
+    #[test]
     fn time_in_which_nobody_asked_does_not_count() {
         let mut watch = Watch::default();
-        (1000..=3000).step_by(250).for_each(|ms| watch.on_asked(at(ms)));
+        (1000..=3000).step_by(250).for_each(|ms| watch.on_asked(at(ms), Duration::ZERO));
         watch.on_whole(at(500));
         assert_eq!(watch.unproven_for(at(3000), at(0)), Duration::from_millis(2500));
-        watch.on_asked(at(9000));
+        watch.on_asked(at(9000), Duration::ZERO);
         assert_eq!(watch.unproven_for(at(9000), at(0)), WHOLE_FOR);
     }
 
@@ -160,7 +168,7 @@ mod tests {
     fn the_longest_wait_counts_only_while_its_session_asks() {
         let mut watch = Watch::default();
         let longest_ms = [(1000, 0), (1200, 200), (1250, 0), (1450, 200), (1700, 200)].map(|(ms, since)| {
-            watch.on_asked(at(ms));
+            watch.on_asked(at(ms), Duration::ZERO);
             watch.on_wait(at(ms), at(since));
             watch.longest_unproven(at(ms)).as_millis()
         });

@@ -28,9 +28,9 @@ const UNTRIED_HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 impl Session {
     /// Says when to look again.
     pub(super) fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
-        let look_from =
-            self.stream.rested.clamp(self.stream.waiting_since, self.stream.waiting_since + LONGEST_REST)
-                + if self.stream.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
+        let look_from = self.stream.waiting_since
+            + self.rest()
+            + if self.stream.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
         if now < look_from {
             return look_from;
         }
@@ -75,6 +75,11 @@ impl Session {
         }
         let next = now + NOTICE_PERIOD;
         if waited < notice_after { next.min(self.stream.waiting_since + notice_after) } else { next }
+    }
+
+    /// The start of its wait in which it had sent no token yet.
+    fn rest(&self) -> Duration {
+        (self.stream.rested - self.stream.waiting_since).min(LONGEST_REST)
     }
 
     /// Ends a session that has made no progress for as long as its user would wait.
@@ -133,7 +138,8 @@ impl Session {
         let patience = if is_prefilling && !is_last_chance { NEWCOMER_PATIENCE } else { HOLE_NOTICE };
         let is_oriented = self.stream.phase != Phase::Admitting || !shared.is_bootstrapping();
         let is_told = matches!(self.notices.stall(), Some(Stall::NoHolder(_)));
-        let query = Query { blocks: all, since: self.stream.waiting_since, patience, is_told };
+        let query =
+            Query { blocks: all, since: self.stream.waiting_since, rest: self.rest(), patience, is_told };
         if is_oriented && let Some(hole) = shared.find_hole(now, query) {
             return WaitReason::Hole(hole);
         }
