@@ -25,7 +25,6 @@ Read these first, in this order.
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
-| [uplink-budget](uplink-budget.md) | one budget for each uplink, so that copies do not starve; built and measured, and not yet landed |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |

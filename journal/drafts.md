@@ -52,10 +52,56 @@ these seeds were used for tuning. *Sixth* is the main job in one region at a six
 - **Bids.** In *half*, seeds 1 to 4, the fourth power in place of the eighth took `pace_p99` from 132 ms to 147. On an early form of the uplink's budget, the sixteenth, with bids of up to 64, took it from 128 to 123,
   and the median from 102 to 104. That is what is kept.
 
+## Routes for drafts
+
+The first full runs of `lanternfish-drafts.toml`, before the uplink's budget, broke nothing but refused newcomers. The roofline's mean is 134 ms, and 169 for prose.
+
+| seed | pace p50 / p99 without drafts, ms | with them | `pause_p99`, s | `first_token_p99`, s | refused |
+| --- | --- | --- | --- | --- | --- |
+| 7101 | 286 / 307 | 199 / 240 | 2.3, 4.1 | 5.0, 6.6 | 0, 49 |
+| 7102 | 294 / 321 | 215 / 277 | 2.7, 3.6 | 6.1, 7.8 | 10, 53 |
+| 7103 | 291 / 325 | 204 / 254 | 2.7, 3.8 | 6.1, 7.8 | 0, 70 |
+
+The wrong guess was that drafts had taken the newcomers' room. They had only made quotes uneven, and [newcomers dithered](bugs/admission-a-newcomer-keeps-changing-its-chain.md).
+
+Two thirds of the slowest sessions had their client in Asia and their chain elsewhere, while Asia's own chains were the fastest, at 160 ms. A ring hides its client's distance, but drafts come from the client.
+So the planner charges a ring its client's round trip for the share of trips that have a right draft. It also weighs waits against trips, and pays an uplink's toll for each token of a trip.
+
+*Pair* is the main job with 48 blocks, 165 peers and 440 sessions, in two regions 120 ms apart. Each cell has the tuning seeds 1 and 2. Nothing broke and nobody was refused. Read 5 ms of `pace_p99` as noise.
+
+| in *pair*, each row adding to the last | `pace_p50`, ms | `pace_p99`, ms | `first_token_p99`, s | tokens a trip |
+| --- | --- | --- | --- | --- |
+| with the uplink's budget | 102, 101 | 143, 131 | 4.4, 2.7 | 2.6, 2.6 |
+| newcomers keep their chains | 103, 101 | 137, 134 | 3.5, 2.9 | 2.6, 2.5 |
+| the client's distance | 99, 97 | 137, 130 | 4.1, 2.5 | 2.7, 2.6 |
+| **trips, and a toll for each token** | 96, 95 | 139, 126 | 4.0, 2.7 | 2.8, 2.7 |
+
+At full size, on seed 1 with `tail_s=40`, the three together took the pace from 205 / 255 to 191 / 248, `first_token_p99` from 7.5 s to 6.0, and refusals from 120 to none.
+
+## Following the bottleneck
+
+None of these was kept. Commit 436426b713c946a8c096f90bfcdedf2f9a270ffc has their code. Each is alone, on the last row above.
+
+| in *pair* | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | kB a token |
+| --- | --- | --- | --- | --- |
+| as it is | 96, 95 | 139, 126 | 1.1, 1.5 | 301, 266 |
+| routes also pay for their rows' compute | 98, 94 | 140, 129 | 1.2, 1.1 | 307, 269 |
+| drafts 2.5 times as dear | 103, 106 | 136, 130 | 1.1, 1.2 | 292, 257 |
+| drafts down to a chance of 0.04 | 98, 96 | 137, 126 | 1.4, 1.6 | 305, 264 |
+| a slow token makes migrations cheap, and not a slow trip | 97, 95 | 137, 128 | 1.2, 1.2 | 304, 267 |
+| and it lowers the toll too | 99, 96 | 143, 129 | 1.8, 1.6 | 298, 263 |
+| fewer standby pieces: no tap where 6% of the holders have the whole span, not 25% | 96, 96 | 141, 137 | **6.1, 4.7** | 281, 233 |
+| a warm standby feeds its neighbour, in place of the tap | 100, 99 | 142, 134 | 1.4, 1.0 | 314, 275 |
+| rows that are 15% smaller, as packing might make them | 94, 92 | 139, 133 | 1.1, 0.9 | 262, 231 |
+| a drafter of 2 ms | 95, 92 | 131, 128 | 1.7, 1.0 | 301, 260 |
+
+**With the budget, bytes no longer bound the slowest sessions.** Fewer of them buy the median more drafts, and the 99th percentile nothing. The slowest have the hardest texts, at 1.7 to 1.9 tokens a trip,
+or a client that is far from a chain with room. They already send nearly every draft. What could help them is a second guess, or a drafter beside the chain.
+
 ## Faults
 
 With `--drafts` the fuzzer failed 7 of seeds 0 to 2,999, none by a wrong token or a stuck session. Six of those fail without drafts too.
 
 ## Not tried
 
-Trees; a drafter at the first hop; routes priced for several rows a trip; sampling a trip's tokens on the client in one read of the head. A verified session has at most four drafts, which is its window.
+Trees; a drafter at the first hop; sampling a trip's tokens on the client in one read of the head. A verified session has at most four drafts, which is its window.

@@ -38,12 +38,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 325
+## Fixed: 327
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
+- [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
@@ -100,6 +101,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A verified session waited for good for a holder that one lost answer had made a suspect](client-a-verified-session-never-asks-after-a-suspect.md)
 - [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
+- [Rows that a cut had lost were not sent again while all answers were stale](client-lost-rows-behind-stale-answers.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [The Python client returned something other than what was asked](client-requests-not-obeyed.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
