@@ -9,6 +9,7 @@
 Each node is a process with a network namespace of its own, and a quarter of the cores if there are four. The script needs
 /dev/net/tun and iproute2, and reaches no other network. Each prompt of draft-prompts.json is answered at temperature 0.8
 with each drafter, and compared with the first, whose digest it must have. The pace is that from the first token to the last.
+With `--round-trip-ms 0`, all nodes are on one machine, and share its cores.
 """
 
 import argparse
@@ -48,21 +49,21 @@ class Swarm:
         stack.callback(self.internet.close)
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
         self.environment |= {"XDG_CACHE_HOME": home, "XDG_STATE_HOME": home, "RELAY_MODEL": args.model}
+        self.client = self.internet.server()
         for index in range(PEERS):
-            machine = self.internet.server()
+            machine = self.internet.server() if args.round_trip_ms else self.client
             blocks = f"{args.blocks * index // PEERS}..{args.blocks * (index + 1) // PEERS}"
-            arguments = ["serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:7000"]
+            arguments = ["serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:{7000 + index}"]
             for event in self.run(index, machine, arguments):
                 if event["event"] == "listening":
                     self.environment.setdefault("RELAY_JOIN", event["address"])
                 if event["event"] == "serving":
                     break
-        self.client = self.internet.server()
 
     def run(self, node: int, machine: Any, arguments: list[str]) -> Iterator[dict[str, Any]]:
         """Starts a command, and gives its events."""
         cores = sorted(os.sched_getaffinity(0))
-        share = len(cores) // (PEERS + 1)
+        share = len(cores) // (PEERS + 1) if self.args.round_trip_ms else 0
         own = ",".join(map(str, cores[node * share :][:share] or cores))
         command = [*machine.prefix, "taskset", "-c", own, self.args.relay, "--json", "--quiet", *arguments]
         process = subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
