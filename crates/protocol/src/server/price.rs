@@ -75,6 +75,7 @@ impl Server {
             || self.admission.has_starving()
             || self.lag.is_busy()
             || self.is_saturated()
+            || self.uplink.budget.is_behind()
         {
             self.out.price = Price { per_block: 0.0, to_send: NOT_FOR_SALE_MS };
             return;

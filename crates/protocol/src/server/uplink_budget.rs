@@ -14,6 +14,8 @@ const MOST_STEADY: f32 = 0.65;
 /// A repair that waits counts as so many steps, and a prompt or a copy that is filling as so many.
 const REPAIR_WEIGHT: f32 = 80.0;
 const FILLING_WEIGHT: f32 = 8.0;
+/// New sessions' copies are always filling. More than one beyond this share shows that they are being starved.
+const MOST_FILLING: f32 = 0.3;
 
 /// The shares of the link that replicas need for one row a step on each of their streams. Drafts give way, and so claim nothing.
 #[derive(Clone, Copy, Default)]
@@ -30,9 +32,16 @@ pub(super) struct Waiting {
     /// As how many steps they count.
     weight: f32,
     owed_ms: f32,
+    /// All the copies that the link feeds, and those that are far behind, whichever end holds them up.
+    copies: u32,
+    filling: u32,
 }
 
 impl Waiting {
+    pub fn count_copy(&mut self, is_filling: bool) {
+        (self.copies, self.filling) = (self.copies + 1, self.filling + u32::from(is_filling));
+    }
+
     /// Counts one whose rows would take `ms`.
     pub fn add(&mut self, class: Class, ms: f32) {
         self.weight += match class {
@@ -94,6 +103,11 @@ impl UplinkBudget {
         work_ms / (1.0 - self.claims.named.min(MOST_BUSY))
     }
 
+    /// Whether its copies fall behind. Then even right drafts do harm, since sessions that end sooner bring the next prompts sooner.
+    pub fn is_behind(&self) -> bool {
+        self.waiting.filling as f32 > 1.0 + MOST_FILLING * self.waiting.copies as f32
+    }
+
     /// Whether it has all the steady streams that it can carry.
     pub fn is_spent(&self) -> bool {
         self.claims.borne_out > MOST_STEADY
@@ -127,6 +141,16 @@ mod tests {
             [(0, 0), (55, 0), (88, 0), (55, 40)].map(|(a, b)| delayed_rows(a, b, &[])),
             [1.0, 3.0, 21.0, 3.0]
         );
+    }
+
+    #[test]
+    fn a_link_is_behind_once_many_of_its_copies_are_filling_but_never_for_one() {
+        let is_behind = [(1, 1), (3, 10), (5, 10), (20, 100)].map(|(filling, copies)| {
+            let mut budget = UplinkBudget::new(Time::ZERO);
+            (0..copies).for_each(|nth| budget.waiting.count_copy(nth < filling));
+            budget.is_behind()
+        });
+        assert_eq!(is_behind, [false, false, true, false]);
     }
 
     #[test]
