@@ -46,6 +46,7 @@ Read these first, in this order.
 | [membership-and-cuts](membership-and-cuts.md) | old reports of failure do not cross a healed cut; near contacts in other shards |
 | [coming-back](coming-back.md) | a peer returns with its clock set back, or at another address |
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
+| [tours](tours.md) | the status and the dashboard read one peer of each shard |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [seams](seams.md) | spans begin and end on an uneven grid |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |

@@ -312,6 +312,32 @@ def test_it_stays_readable_with_700_peers(gateway, page):
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
 
 
+def test_of_7000_peers_it_counts_all_lists_some_and_has_the_gateway_search_the_rest(gateway, page):
+    picture = json.load(request(f"{gateway.url}/swarm/find=a%2F%20b"))
+    assert picture["unlisted"] is None
+    listed, blocks = len(picture["peers"]), picture["model"]["blocks"]
+    room = {"holders": 7000 - listed, "cache_positions": 10**12, "free_positions": 10**12 // 4}
+    picture["unlisted"] = {"peers": 7000 - listed, **room, "blocks": [room] * blocks}
+    found = {**picture, "peers": [{**picture["peers"][0], "peer": "hidden"}, *picture["peers"][1:]]}
+    page.route("**/swarm", lambda call: call.fulfill(json=picture))
+    page.route("**/swarm/find=hidden", lambda call: call.fulfill(json=found))
+    page.goto(gateway.url)
+    expect(page.locator("#swarm")).to_contain_text(re.compile(r"7,000.*6,99\d holders a block"))
+    expect(page.locator("#sessions")).to_contain_text("the swarm is 75% full")
+    expect(page.locator("#excerpt")).to_contain_text(f"{7000 - listed:,} more")
+    page.get_by_role("searchbox").fill("hidden")
+    expect(page.locator("#peers td").first).to_contain_text("hidden")
+
+
+def test_beside_a_chat_it_still_shows_each_peer_s_speed_and_what_it_has_given(actor, page):
+    page.goto(actor.url)
+    expect(page.locator("#peers td").nth(3)).to_contain_text("CPU")
+    shoot(page, "chat-peers")
+    [roster] = boxes(page, "#roster")
+    assert all(0 < cell["width"] and cell["right"] <= roster["right"] for cell in boxes(page, "#peers td"))
+    assert all(each(page, "#roster :is(th, td)", "cell => cell.scrollWidth <= cell.clientWidth"))
+
+
 def kept(page):
     """The questions of each conversation in the browser's storage."""
     chats = page.evaluate("Object.keys(localStorage).filter(key => key.startsWith('chat ')).map(key => localStorage[key])")

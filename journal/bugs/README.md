@@ -38,7 +38,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 327
+## Fixed: 328
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
+- [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)

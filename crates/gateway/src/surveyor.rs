@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use relay_net::Client;
-use relay_protocol::{Advert, PeerState};
+use relay_protocol::{Advert, Listing, PeerState};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 /// The rest between two surveys. It grows with their size, so that watching costs a large swarm no more.
 const LEAST_REST: Duration = Duration::from_millis(500);
 const REST_A_PEER: Duration = Duration::from_millis(5);
+/// For a full shard. The client itself spaces out its reading of the other shards.
+const LONGEST_REST: Duration = Duration::from_secs(5);
 /// The further rest while nobody looks.
 const UNWATCHED_REST: Duration = Duration::from_secs(30);
 /// A survey is current for its rest, and for this much longer, in which the next one is usually done.
@@ -22,17 +24,17 @@ pub struct Surveyor {
 }
 
 struct Survey {
-    adverts: Vec<Arc<Advert>>,
+    listing: Listing,
     ended: Instant,
 }
 
 impl Survey {
     async fn take(client: &Client) -> Survey {
-        Survey { adverts: client.survey().await, ended: Instant::now() }
+        Survey { listing: client.list_swarm().await, ended: Instant::now() }
     }
 
     fn rest(&self) -> Duration {
-        LEAST_REST + REST_A_PEER * self.adverts.len() as u32
+        LONGEST_REST.min(LEAST_REST + REST_A_PEER * self.listing.adverts.len() as u32)
     }
 }
 
@@ -56,7 +58,7 @@ impl Surveyor {
     /// The peers that hold or load blocks, in order of those, as last seen.
     pub fn peers(&self) -> Vec<Arc<Advert>> {
         self.looked.notify_one();
-        let mut adverts = self.latest.borrow().adverts.clone();
+        let mut adverts = self.latest.borrow().listing.adverts.clone();
         adverts.retain(|advert| !advert.span.is_empty());
         adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
         adverts
@@ -68,6 +70,11 @@ impl Surveyor {
         let (asked, mut latest) = (Instant::now(), self.latest.clone());
         let _ = latest.wait_for(|survey| asked < survey.ended + survey.rest() + CURRENT_BEYOND_REST).await;
         self.peers()
+    }
+
+    /// Whether some shard did not answer the last survey.
+    pub fn is_partial(&self) -> bool {
+        self.latest.borrow().listing.is_partial
     }
 }
 

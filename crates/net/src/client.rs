@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use libp2p::kad::Mode;
 use relay_model::{Grammar, Model};
-use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, SessionId, Verify};
+use relay_protocol::{Advert, Computed, Input, Listing, NodeId, Request, SessionEvent, SessionId, Verify};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -75,6 +75,7 @@ impl Client {
             sessions: FxHashMap::default(),
             readers: FxHashMap::default(),
             surveys: Vec::new(),
+            listings: Vec::new(),
         };
         tokio::spawn(async move {
             poll_fn(|cx| task.poll(cx)).await;
@@ -136,11 +137,18 @@ impl Client {
         self.ask(Request { caller_chooses: true, ..request }, grammar.map(Box::new))
     }
 
-    /// Looks at the swarm afresh, and returns the adverts of all the peers that it finds.
+    /// Looks at the swarm afresh, and returns the adverts of the peers that it finds. In a large swarm those are one shard.
     pub async fn survey(&self) -> Vec<Arc<Advert>> {
         let (answer, adverts) = oneshot::channel();
         let _ = self.commands.send(Command::Survey(answer));
         adverts.await.unwrap_or_default()
+    }
+
+    /// The same for all shards. The others are read again only after 5 ms for each of their peers.
+    pub async fn list_swarm(&self) -> Listing {
+        let (answer, listing) = oneshot::channel();
+        let _ = self.commands.send(Command::List(answer));
+        listing.await.unwrap_or_default()
     }
 
     /// The adverts that it has, without a look at the swarm.
@@ -185,6 +193,7 @@ struct Task {
     sessions: FxHashMap<Ticket, SessionId>,
     readers: FxHashMap<SessionId, Reader>,
     surveys: Vec<oneshot::Sender<Vec<Arc<Advert>>>>,
+    listings: Vec<oneshot::Sender<Listing>>,
 }
 
 struct Reader {
@@ -213,6 +222,11 @@ impl Task {
             for survey in self.surveys.drain(..) {
                 let _ = survey.send(self.node.machine.adverts().cloned().collect());
             }
+        }
+        if !self.listings.is_empty()
+            && let Some(listing) = self.node.machine.listing()
+        {
+            self.listings.drain(..).for_each(|answer| drop(answer.send(listing.clone())));
         }
         if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }
     }
@@ -265,6 +279,10 @@ impl Task {
             Command::Survey(answer) => {
                 self.node.machine.survey(now);
                 self.surveys.push(answer);
+            }
+            Command::List(answer) => {
+                self.node.machine.tour(now);
+                self.listings.push(answer);
             }
             Command::Recall(answer) => drop(answer.send(self.node.machine.adverts().cloned().collect())),
         }

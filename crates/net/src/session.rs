@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use relay_model::{Grammar, InputError, Model};
-use relay_protocol::{Advert, Floats, Request, SessionEvent, SessionId};
+use relay_protocol::{Advert, Floats, Listing, Request, SessionEvent, SessionId};
 use tokio::sync::{mpsc, oneshot};
 
 /// A reader tells its client of its progress after so many events.
@@ -134,5 +134,6 @@ pub(crate) enum Command {
     },
     Cancel(Ticket),
     Survey(oneshot::Sender<Vec<Arc<Advert>>>),
+    List(oneshot::Sender<Listing>),
     Recall(oneshot::Sender<Vec<Arc<Advert>>>),
 }

@@ -1,6 +1,7 @@
 //! `relay status`: the peers of a swarm, and the holders and free KV cache of each block.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::Model;
 use relay_net::{About, Client, Gap, SwarmKey, circuit_relay, peer_name};
-use relay_protocol::{Advert, Circuit, Contact, Cost, NodeId, PeerState, Span};
+use relay_protocol::{Advert, Circuit, Contact, Cost, Listing, NodeId, PeerState, Span};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -24,8 +25,15 @@ use crate::swarm::{Invited, WAYS_IN};
 pub struct Args {
     #[command(flatten)]
     swarm: Invited,
+    /// List every peer and ask each for its name, which takes minutes among thousands
+    #[arg(long)]
+    all: bool,
 }
 
+/// Of a larger swarm, the table lists this many peers: those with the most sessions.
+const MOST_IN_TABLE: usize = 100;
+/// JSON lists every peer, but only so many are asked for their names.
+const MOST_ASKED: usize = 1024;
 /// How many peers are asked for their names at once.
 const ASKED_AT_ONCE: usize = 32;
 /// Once no peer has answered for so long, the rest are listed without names. Frozen ones would take 5 s each.
@@ -36,18 +44,26 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut memory = swarm.cached_memory();
     let options = swarm.node_options(&memory, output).await?;
     let (key, client) = (options.key, Client::start(options.clone())?);
-    let mut adverts = client.survey().await;
-    let mut answers = ask_peers(&adverts, key).await;
+    let Listing { mut adverts, is_partial } = client.list_swarm().await;
+    adverts.retain(|advert| !advert.span.is_empty());
+    adverts.sort_by_key(|advert| (Reverse(advert.load.sessions), advert.contact.id));
+    let most = if output.json { MOST_ASKED } else { MOST_IN_TABLE };
+    let busiest = if args.all { &adverts[..] } else { &adverts[..most.min(adverts.len())] };
+    let in_table = busiest.iter().map(|advert| advert.contact.id).collect();
+    let mut answers = ask_peers(busiest, key).await;
     // The swarm may take a while to forget a peer, above all after many have restarted together.
     let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
     adverts.retain(|advert| {
         !answers.get(&advert.contact.id).is_some_and(|it| it.as_ref().is_err_and(is_absent))
     });
-    let mut status = Status::of(client.model(), adverts);
+    let mut status = Status { partial: is_partial, ..Status::of(client.model(), adverts) };
     for peer in &mut status.peers {
         peer.about = answers.remove(&peer.contact.id).and_then(Result::ok);
     }
-    output.text(format_args!("{}\n{}", status.block_table(), status.peer_table()))?;
+    output.text(format_args!("{}\n{}", status.block_table(), status.peer_table(&in_table)))?;
+    if is_partial {
+        output.warn("a part of the swarm did not answer, so it has more peers than these; try again");
+    }
     if output.json {
         json_line(&status)?;
     }
@@ -59,9 +75,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 /// What each holder says of itself, or why it could not be asked.
 async fn ask_peers(adverts: &[Arc<Advert>], key: Option<SwarmKey>) -> HashMap<NodeId, io::Result<About>> {
     let ask = async |advert: &Arc<Advert>| (advert.contact.id, About::ask(&advert.contact, key).await);
-    let holders = adverts.iter().filter(|advert| !advert.span.is_empty());
     let (mut asking, mut answers) =
-        (stream::iter(holders).map(ask).buffer_unordered(ASKED_AT_ONCE), HashMap::new());
+        (stream::iter(adverts).map(ask).buffer_unordered(ASKED_AT_ONCE), HashMap::new());
     while let Ok(Some((peer, answer))) = timeout(LONGEST_SILENCE, asking.next()).await {
         answers.insert(peer, answer);
     }
@@ -74,6 +89,9 @@ async fn ask_peers(adverts: &[Arc<Advert>], key: Option<SwarmKey>) -> HashMap<No
 pub struct Status {
     model: String,
     missing: Option<Gap>,
+    /// Some shard could not be read.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    partial: bool,
     blocks: Vec<Block>,
     peers: Vec<Peer>,
 }
@@ -127,7 +145,13 @@ impl Status {
             host: circuit_relay(&advert.contact.address).map(|host| peer_name(host.0.id)),
             circuit: advert.circuit,
         });
-        Status { model: model.name.clone(), missing, blocks: blocks.collect(), peers: peers.collect() }
+        Status {
+            model: model.name.clone(),
+            missing,
+            partial: false,
+            blocks: blocks.collect(),
+            peers: peers.collect(),
+        }
     }
 
     /// Whether at least `peers` peers serve, and every block has a holder.
@@ -156,10 +180,12 @@ impl Status {
         })
     }
 
-    fn peer_table(&self) -> impl Display {
+    fn peer_table(&self, shown: &HashSet<NodeId>) -> impl Display {
+        let (shown, others): (Vec<_>, Vec<_>) =
+            self.peers.iter().partition(|peer| shown.contains(&peer.contact.id));
         let heading = ["peer", "name", "blocks", "state", "device", "ms a block", "computed", "shared"]
             .map(String::from);
-        let lines: Vec<_> = [heading].into_iter().chain(self.peers.iter().map(Peer::cells)).collect();
+        let lines: Vec<_> = [heading].into_iter().chain(shown.into_iter().map(Peer::cells)).collect();
         fmt::from_fn(move |f| {
             let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
             let widths: Vec<_> = (0..lines[0].len()).filter_map(widest).collect();
@@ -169,6 +195,9 @@ impl Status {
                     write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
                 }
                 writeln!(f)?;
+            }
+            if !others.is_empty() {
+                writeln!(f, "  and {}: `--all` lists every one", count(others.len(), "less busy peer"))?;
             }
             Ok(())
         })

@@ -1,18 +1,18 @@
 // The tiles: the swarm's size, and the last two minutes of this gateway's sessions.
 
-import { $, count, load, number, svg, time, write } from "./draw.js";
+import { $, count, headcount, load, number, svg, time, write } from "./draw.js";
 
-export function drawTiles({ peers, activity }, holders) {
+export function drawTiles({ peers, activity, unlisted, is_partial }, holders) {
   const { seconds, sessions, stalled, repairs, tokens_a_trip } = activity;
   const last = seconds.at(-1);
   const paced = seconds.findLast((second) => second.tokens > 0);
-  const serving = peers.filter((peer) => peer.state === "serving");
-  const counts = holders.map((block) => block.length);
+  const serving = peers.filter((peer) => peer.state === "serving").concat(unlisted ?? []);
+  const counts = holders.map(headcount);
   const [fewest, most] = [Math.min(...counts), Math.max(...counts)];
 
   tile(
     "#swarm",
-    number(peers.length),
+    number(peers.length + (unlisted?.peers ?? 0)) + (is_partial ? "+" : ""),
     `${fewest < most ? `${fewest} to ` : ""}${count(most, "holder")} a block`,
   );
   tile("#sessions", number(sessions), `the swarm is ${load(serving)}% full`);

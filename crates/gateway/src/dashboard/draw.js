@@ -53,6 +53,9 @@ export const time = (ms) =>
   ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
 export const holds = ({ blocks: [start, end] }, block) => start <= block && block < end;
 
+/** An entry with `holders` stands for so many unlisted peers. */
+export const headcount = (peers) => peers.reduce((total, peer) => total + (peer.holders ?? 1), 0);
+
 /** The share of these peers' KV cache that a new session cannot have, in percent. */
 export function load(peers) {
   const sum = (field) => peers.reduce((total, peer) => total + peer[field], 0);

@@ -3,7 +3,7 @@
 import { call, useKey } from "./api.js";
 import { drawTiles } from "./charts.js";
 import { offerChat } from "./chat.js";
-import { $, bytes, compact, holds, html, keep, load, nameOf, set, shortName, span, write } from "./draw.js";
+import { $, bytes, compact, holds, html, keep, load, nameOf, number, set, shortName, span, write } from "./draw.js";
 import { recover } from "./history.js";
 import { drawMap, holes } from "./map.js";
 import { session } from "./session.js";
@@ -20,7 +20,9 @@ const killed = new Set();
 
 async function poll() {
   try {
-    const next = await (await call("swarm")).json();
+    // Only the gateway can search the peers that it does not list.
+    const sought = picture?.unlisted && encodeURIComponent($("#filter").value.trim());
+    const next = await (await call(sought ? `swarm/find=${sought}` : "swarm")).json();
     if (!picture) offerChat(next, { redraw: draw, name, kill: next.has_buttons && kill });
     picture = next;
     $("#login").hidden = true;
@@ -40,11 +42,11 @@ async function poll() {
 
 function draw() {
   if (!picture) return;
-  const { model, activity, has_buttons } = picture;
+  const { model, activity, has_buttons, unlisted, is_partial } = picture;
   const peers = picture.peers.filter(({ peer }) => !killed.has(peer));
   const serving = peers.filter((peer) => peer.state === "serving");
   const holders = Array.from({ length: model.blocks }, (_, block) =>
-    serving.filter((peer) => holds(peer, block)),
+    serving.filter((peer) => holds(peer, block)).concat(unlisted?.blocks[block] ?? []),
   );
   const unheld = holes(holders).map(span);
 
@@ -53,7 +55,8 @@ function draw() {
   else showHealth(`All ${model.blocks} blocks are held`, "");
   write($("#missing"), picture.missing ?? "");
   write($("#route"), session.chain.map(([peer, ...blocks]) => `${name(peer)} ${span(blocks)}`).join(" → "));
-  drawTiles({ peers, activity }, holders);
+  write($("#excerpt"), unlisted ? `${number(unlisted.peers)} more are not shown: search to find one` : "");
+  drawTiles({ peers, activity, unlisted, is_partial }, holders);
   drawMap(model.blocks, withAbsent(peers), holders, { ...session, label: name });
   drawPeers(peers, has_buttons);
   drawInvitation(picture.join);

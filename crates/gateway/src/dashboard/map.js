@@ -1,7 +1,7 @@
 // The map. Blocks run from left to right. On top is each block's number of holders, and below that each peer
 // is a bar in a lane. A session is a line through its peers' bars.
 
-import { $, count, keep, load, nameOf, set, span, svg, write } from "./draw.js";
+import { $, count, headcount, keep, load, nameOf, set, span, svg, write } from "./draw.js";
 
 const LEFT = 52;
 const HOLDERS = { top: 6, height: 40 };
@@ -38,7 +38,7 @@ export function drawMap(blocks, peers, holders, session) {
 export function holes(holders) {
   const runs = [];
   holders.forEach((peers, block) => {
-    if (peers.length > 0) return;
+    if (headcount(peers) > 0) return;
     if (runs.at(-1)?.[1] === block) runs.at(-1)[1] += 1;
     else runs.push([block, block + 1]);
   });
@@ -82,12 +82,12 @@ function drawAxis({ blocks, height, x }) {
 }
 
 function drawHolders({ x }, holders) {
-  const most = Math.max(1, ...holders.map((peers) => peers.length));
+  const most = Math.max(1, ...holders.map((peers) => headcount(peers)));
   const width = 0.8 * (x(1) - x(0));
   const columns = holders.map((peers, block) => {
-    const height = peers.length && Math.max(2, (HOLDERS.height * peers.length) / most);
+    const height = headcount(peers) && Math.max(2, (HOLDERS.height * headcount(peers)) / most);
     const shape = { x: x(block + 0.1), y: HOLDERS.top + HOLDERS.height - height, width, height, rx: 1.5 };
-    const tip = `block ${block}: ${count(peers.length, "holder")}, ${load(peers)}% full`;
+    const tip = `block ${block}: ${count(headcount(peers), "holder")}, ${load(peers)}% full`;
     const column = svg("rect", shape, svg("title", {}, tip));
     column.style.setProperty("--load", `${load(peers)}%`);
     return column;

@@ -1,6 +1,7 @@
 //! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its conversation
 //! is a caller of `/v1` like any other.
 
+mod excerpt;
 mod markdown;
 
 use std::sync::Arc;
@@ -49,15 +50,22 @@ pub fn page() -> Router<Arc<App>> {
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/swarm", get(picture))
+        .route("/swarm/find={text}", get(picture))
         .route("/markdown", post(markdown::render))
         .route("/swarm/peers", post(|State(app)| press(app, Button::Start)))
         .route("/swarm/peers/{name}", delete(|State(app), Path(name)| press(app, Button::Kill(name))))
 }
 
-async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
+async fn picture(State(app): State<Arc<App>>, sought: Option<Path<String>>) -> Json<Value> {
     let (model, activity) = (app.client.model().info(), app.activity.summary());
-    let peers = app.surveyor.peers();
+    let mut peers = app.surveyor.peers();
     let abouts = app.directory.look_up(&peers);
+    let sought = sought.map(|Path(text)| text).unwrap_or_default();
+    let missing = Gap::of(app.client.model(), &peers);
+    let unlisted = excerpt::cut(&mut peers, model.blocks, |advert| {
+        let name = abouts.get(&advert.contact.id).and_then(|about| about.name.as_deref());
+        (!excerpt::is_sought(&sought, advert, name), !activity.passing.contains_key(&advert.contact.id))
+    });
     let describe = |advert: &Arc<Advert>| {
         json!({
             "peer": peer_name(advert.contact.id),
@@ -74,10 +82,12 @@ async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     Json(json!({
         // A model that never ends a text has random weights, and writes no prose.
         "model": {"name": model.name, "blocks": model.blocks, "context": model.context, "chats": !model.end_tokens.is_empty()},
-        "missing": Gap::of(app.client.model(), &peers).map(|gap| gap.to_string()),
+        "missing": missing.map(|gap| gap.to_string()),
         "has_buttons": app.options.buttons.is_some(),
         "join": app.invitation,
         "peers": peers.iter().map(describe).collect::<Value>(),
+        "unlisted": unlisted,
+        "is_partial": app.surveyor.is_partial(),
         "activity": activity,
     }))
 }

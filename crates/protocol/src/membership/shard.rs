@@ -33,6 +33,29 @@ impl Shard {
         self.depth
     }
 
+    /// Every shard of a swarm that has been halved `depth` times.
+    pub(super) fn all(depth: u8) -> impl Iterator<Item = Shard> {
+        let depth = depth.min(Self::DEEPEST);
+        (0..=u16::MAX).step_by(1 << (Self::DEEPEST - depth)).map(move |prefix| Shard { depth, prefix })
+    }
+
+    /// What it would merge into.
+    pub(super) fn parent(self) -> Shard {
+        let depth = self.depth.saturating_sub(1);
+        Shard { depth, prefix: self.prefix & !(u16::MAX >> depth) }
+    }
+
+    /// What it would split into. The deepest stays as it is.
+    pub(super) fn halves(self) -> [Shard; 2] {
+        let (depth, bit) = ((self.depth + 1).min(Self::DEEPEST), (0x8000_u32 >> self.depth) as u16);
+        [self.prefix, self.prefix | bit].map(|prefix| Shard { depth, prefix })
+    }
+
+    /// Whether `other` is this shard, or a part of it.
+    pub(super) fn covers(self, other: Shard) -> bool {
+        self.depth <= other.depth && (self.prefix ^ other.prefix).leading_zeros() >= self.depth.into()
+    }
+
     /// Whether this node belongs to it.
     pub fn contains(self, id: NodeId) -> bool {
         Shard::of(id, self.depth) == self

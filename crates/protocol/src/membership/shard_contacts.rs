@@ -45,6 +45,11 @@ impl ShardContacts {
         self.0.len()
     }
 
+    /// The latest first.
+    pub fn all(&self) -> impl Iterator<Item = &Contact> {
+        self.0.iter().rev().map(|contact| &contact.advert.contact)
+    }
+
     /// Considers a peer of another shard as a contact, in a swarm that was halved `depth` times.
     pub fn offer(&mut self, advert: &Arc<Advert>, issued: Time, is_serving: bool, origin: Origin, depth: u8) {
         let known = self.0.iter().position(|known| known.id() == advert.contact.id);

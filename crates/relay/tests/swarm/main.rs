@@ -17,6 +17,7 @@ mod private;
 mod restarts;
 mod saving;
 mod secrets;
+mod shards;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod totals;

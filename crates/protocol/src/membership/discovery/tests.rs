@@ -182,3 +182,48 @@ fn a_survey_lists_no_dead_peer_though_most_died_together_and_some_had_been_sland
     assert_eq!(dead.iter().filter(|&&node| swarm.sees(client, node)).count(), 0);
     assert!(alive.iter().all(|&node| swarm.sees(client, node)));
 }
+
+/// 160 peers in about eight shards.
+fn sharded(gossip: bool) -> (Swarm, Vec<usize>) {
+    let mut swarm = Swarm::following(Strategy { shard_size: 36, gossip, ..Strategy::default() }, 8, 1);
+    swarm.dht_lag = Duration::from_secs(1);
+    let peers = (0..160).map(|nth| swarm.add_pinned(nth % 4, 0..8)).collect();
+    swarm.run_for(150.0);
+    (swarm, peers)
+}
+
+/// Which of `peers` a new client's tour lists, and how many seconds it takes.
+fn tour(swarm: &mut Swarm, peers: &[usize]) -> (Vec<usize>, f32) {
+    let client = swarm.add_client(0);
+    let config = swarm.config(client);
+    swarm.with_client(client, |discovery, now| discovery.tour(now, &config));
+    let took = swarm.run_until(|swarm| swarm.with_client(client, |it, _| it.listing().is_some()));
+    let listing = swarm.with_client(client, |discovery, _| discovery.listing()).unwrap();
+    assert!(!listing.is_partial);
+    assert!(swarm.table(client).entries().count() < 80, "sessions are routed within one shard");
+    let times_listed = |peer| listing.adverts.iter().filter(|it| it.contact.id == swarm.id(peer)).count();
+    (peers.iter().flat_map(|&peer| vec![peer; times_listed(peer)]).collect(), took)
+}
+
+#[test]
+fn a_tour_lists_each_live_peer_of_every_shard_once_though_a_third_have_just_died() {
+    let (mut swarm, peers) = sharded(true);
+    for _ in 0..8 {
+        let (listed, took) = tour(&mut swarm, &peers);
+        assert_eq!(listed, peers);
+        assert!(took < 3.0, "{took} s");
+    }
+    let (dead, alive) = peers.split_at(53);
+    dead.iter().for_each(|&peer| swarm.kill(peer));
+    assert_eq!(tour(&mut swarm, alive).0, alive);
+    swarm.run_for(30.0);
+    assert_eq!(tour(&mut swarm, &peers).0, alive);
+}
+
+#[test]
+fn without_gossip_a_tour_reads_every_shard_from_the_dht() {
+    let (mut swarm, peers) = sharded(false);
+    for _ in 0..8 {
+        assert_eq!(tour(&mut swarm, &peers).0, peers);
+    }
+}
