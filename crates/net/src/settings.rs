@@ -32,6 +32,9 @@ pub const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(1);
 /// kernel, Noise and yamux each hold about a third.
 pub const BUFFERED_BYTES: usize = 96 << 10;
 
+/// What a packet's Ethernet, IP and TCP headers take of a link.
+pub const HEADER_BYTES: u32 = 66;
+
 /// A connection does without HyStart until its packets queue for this long. That is well above what a node keeps
 /// queued on its own uplink, which is 25 ms of bulk and the steps of a batch.
 pub const SLOW_START_QUEUE: Duration = Duration::from_millis(60);

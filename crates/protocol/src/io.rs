@@ -25,11 +25,32 @@ pub trait Machine {
     /// Says how long the worker took over the [`Input::Computed`] that comes next, without the waits for the driver before and after.
     fn on_worked(&mut self, _time: std::time::Duration) {}
 
+    /// Says which connections have had anything acknowledged since it was last said, about a [`DELIVERY_PERIOD`] ago.
+    fn on_delivered(&mut self, _now: Time, _deliveries: &[Delivery]) {}
+
     /// The next thing for the driver to do.
     fn poll_output(&mut self) -> Option<Output<Self::Event>>;
 
     /// When it next wants [`Input::Timeout`]. Cheap enough to ask after every input.
     fn poll_timeout(&self) -> Option<Time>;
+}
+
+/// How often a peer's driver calls [`Machine::on_delivered`]. Without that, a peer believes the uplink that it was told.
+pub const DELIVERY_PERIOD: Duration = crate::limits::PEER_TICK;
+
+/// What the other end of one connection has lately acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    /// Where that end is.
+    pub to: SourceIp,
+    /// How long ago the connection was made.
+    pub age: Duration,
+    /// How much, with the packets' headers.
+    pub bytes: u32,
+    /// How much longer their round trip was than the connection's shortest.
+    pub queue: Duration,
+    /// What TCP now holds and has yet to send.
+    pub unsent_bytes: u32,
 }
 
 /// Something that happened to a node.

@@ -18,6 +18,8 @@ pub(crate) struct Outbox<E> {
     /// Messages between replicas on this very peer.
     pub loopback: VecDeque<Message>,
     link: Link,
+    /// The most of its time that bulk is handed at once, where its speed is in doubt.
+    longest_burst: Duration,
     pub position_bytes: u32,
     most_rows_per_frame: u32,
     /// When the uplink will have sent all that it has been given.
@@ -37,6 +39,7 @@ impl<E> Outbox<E> {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             link: config.link,
+            longest_burst: Duration::MAX,
             position_bytes: config.position_bytes,
             most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
             free_at: Time::ZERO,
@@ -44,6 +47,17 @@ impl<E> Outbox<E> {
             lag: Duration::ZERO,
             backpressured: FxHashSet::default(),
         }
+    }
+
+    /// Follows what the peer has learnt of its uplink.
+    pub fn set_uplink(&mut self, mbit: f32, burst_bytes: Option<u32>) {
+        self.link.up_mbit = mbit;
+        self.longest_burst = burst_bytes.map_or(Duration::MAX, |bytes| self.link.up_time(bytes));
+    }
+
+    /// Notes that the link will not be free before this.
+    pub fn set_busy_until(&mut self, until: Time) {
+        self.free_at = self.free_at.max(until);
     }
 
     /// Queues an output, and charges the uplink if it is a message.
@@ -87,7 +101,8 @@ impl<E> Outbox<E> {
     /// How many rows of `row_bytes` can be out within `gap`, which is the time until decode steps need the link.
     /// An idle link always takes one.
     pub fn room(&self, now: Time, gap: Duration, row_bytes: u32) -> u32 {
-        let horizon = now + gap.clamp(*UPLINK_GAP.start(), *UPLINK_GAP.end()) + 2 * self.lag;
+        let burst = gap.clamp(*UPLINK_GAP.start(), *UPLINK_GAP.end()) + 2 * self.lag;
+        let horizon = now + burst.min(self.longest_burst);
         let rows = crate::time::to_ms(horizon - now.max(self.free_at)) / self.send_ms(row_bytes);
         (rows as u32).min(self.most_rows_per_frame).max(u32::from(self.free_at <= now))
     }

@@ -70,7 +70,7 @@ impl World {
 
 fn offer(cost: Cost) -> Offer {
     let holding = Holding::Pinned(Span::new(0, 4));
-    Offer { holding, cache_positions: CACHE_POSITIONS, cost, load_s: 0.0, boasts: false }
+    Offer { holding, cache_positions: CACHE_POSITIONS, cost, load_s: 0.0, boasts: false, told_up_mbit: None }
 }
 
 fn elapsed_ms(start: Instant) -> f64 {

@@ -204,8 +204,14 @@ mod tests {
     /// Room for four blocks of 3,000 positions.
     fn peer() -> Hardware {
         let cost = Cost { step_ms: 8.0, position_ms: 0.5, context_ms: 0.25 };
-        let offer =
-            Offer { holding: Holding::Any(4), cache_positions: 3000, cost, load_s: 2.0, boasts: false };
+        let offer = Offer {
+            holding: Holding::Any(4),
+            cache_positions: 3000,
+            cost,
+            load_s: 2.0,
+            boasts: false,
+            told_up_mbit: None,
+        };
         Hardware::new(Some(offer), 16)
     }
 

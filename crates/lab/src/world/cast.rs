@@ -63,6 +63,7 @@ impl Director {
             cost: Cost::default(),
             load_s: 0.0,
             boasts: false,
+            told_up_mbit: None,
         };
         let cast = |nth: u32| {
             let spec = NodeSpec {
@@ -146,6 +147,7 @@ impl Director {
                 cost,
                 load_s: class.load_s,
                 boasts: class.boasts,
+                told_up_mbit: class.told_up_mbit.map(|mbit| mbit as f32),
             }),
         };
         self.enrol(spec, key, Some((class_index, pin)))

@@ -54,6 +54,9 @@ pub struct Offer {
     pub load_s: f64,
     /// Whether its software is made to say that batches take no time.
     pub boasts: bool,
+    /// The uplink that its software is told, if that is not its own.
+    #[serde(default)]
+    pub told_up_mbit: Option<f32>,
 }
 
 /// What every node of a run is told alike.
@@ -93,7 +96,8 @@ impl Offer {
     }
 
     /// All that the software is told of a peer's machine.
-    pub fn peer_config(&self, node: NodeConfig, own: Contact, started_ms: u64) -> PeerConfig {
+    pub fn peer_config(&self, mut node: NodeConfig, own: Contact, started_ms: u64) -> PeerConfig {
+        node.link.up_mbit = self.told_up_mbit.unwrap_or(node.link.up_mbit);
         let (Offer { holding, cache_positions, .. }, cost) = (*self, self.claimed_cost());
         PeerConfig {
             node,

@@ -29,6 +29,7 @@ mod sole_holders;
 mod stories;
 mod storms;
 mod story;
+mod thin_uplinks;
 mod waits;
 
 use relay_lab::fuzz;

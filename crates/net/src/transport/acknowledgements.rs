@@ -19,6 +19,20 @@ pub enum Acknowledged {
     },
 }
 
+/// How far a socket has come with sending.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// What has been acknowledged in all, in order or not.
+    pub bytes: u64,
+    pub packets: u32,
+    pub unsent_bytes: u32,
+    /// Whether more has yet to be acknowledged.
+    pub is_sending: bool,
+    /// Smoothed.
+    pub round_trip: Duration,
+    pub least_round_trip: Duration,
+}
+
 /// A socket's descriptor, for as long as it is open.
 #[derive(Clone, Default)]
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
@@ -29,6 +43,14 @@ impl Descriptor {
     pub fn acknowledged(&self) -> Option<Acknowledged> {
         #[cfg(target_os = "linux")]
         return super::slow_start::acknowledged(*self.0.upgrade()?);
+        #[cfg(not(target_os = "linux"))]
+        None
+    }
+
+    /// `None` if the system does not tell.
+    pub fn progress(&self) -> Option<Progress> {
+        #[cfg(target_os = "linux")]
+        return super::slow_start::progress(*self.0.upgrade()?);
         #[cfg(not(target_os = "linux"))]
         None
     }

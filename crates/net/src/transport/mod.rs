@@ -31,7 +31,7 @@ use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{Swarm, Transport, identity};
 use multistream_select::{dialer_select_proto, listener_select_proto};
 
-pub use self::acknowledgements::{Acknowledged, Descriptor, NewSockets};
+pub use self::acknowledgements::{Acknowledged, Descriptor, NewSockets, Progress};
 pub use self::direct::OwnPort;
 use self::direct::{Connections, Direct};
 use self::yamux::Muxer;

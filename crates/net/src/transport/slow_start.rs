@@ -17,7 +17,7 @@ use libp2p::tcp::tokio::TcpStream;
 use nix::libc;
 use socket2::{SockRef, Socket};
 
-use super::{Acknowledged, Descriptor, lossy};
+use super::{Acknowledged, Descriptor, Progress, lossy};
 use crate::settings::{SILENCE, SILENT_RETRANSMISSIONS, SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 /// The slow start threshold of a connection that has met no congestion.
@@ -134,6 +134,17 @@ pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {
             Acknowledged::Nothing { round_trip: Duration::from_micros(info.tcpi_min_rtt.into()) }
         }
         _ => Acknowledged::NotYet,
+    })
+}
+
+pub(super) fn progress(descriptor: RawFd) -> Option<Progress> {
+    tcp_info(descriptor).map(|info| Progress {
+        bytes: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
+        packets: info.tcpi_delivered,
+        unsent_bytes: info.tcpi_notsent_bytes,
+        is_sending: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
     })
 }
 

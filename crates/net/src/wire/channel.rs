@@ -11,6 +11,7 @@ use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
 use relay_protocol::{Message, NodeId, SourceIp, most_filler_bytes};
 
+use super::deliveries::Reported;
 use super::dial_limit::Cause;
 use super::frame::invalid;
 use super::opener::Lease;
@@ -36,6 +37,7 @@ pub struct Channel {
     /// Whether the other side has sent a message on it.
     pub has_brought_message: bool,
     pub(super) silence: Silence,
+    pub(super) reported: Reported,
     /// Whether a faster one has taken over, so that its end is no news.
     pub is_replaced: bool,
     /// Whether it is being closed early, to free its file.
@@ -91,6 +93,7 @@ impl Channel {
             may_supersede: false,
             has_brought_message: false,
             silence: Silence::default(),
+            reported: Reported::default(),
             is_replaced: false,
             is_shed: false,
             listens: None,

@@ -4,6 +4,7 @@ mod backpressure;
 mod buffer_limit;
 mod channel;
 mod circuit;
+mod deliveries;
 mod dial;
 mod dial_limit;
 mod frame;
@@ -73,6 +74,7 @@ pub struct Wire {
     keep_warm: KeepWarm<ConnectionId>,
     /// When it last looked for silent channels. `None` while none can be.
     last_look: Option<Time>,
+    deliveries_taken: Time,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The circuits that were closed for a direct connection, and may still bring messages.
@@ -98,6 +100,7 @@ impl Wire {
             warnings: Warnings::default(),
             keep_warm: KeepWarm::default(),
             last_look: None,
+            deliveries_taken: Time::ZERO,
             watched: Vec::new(),
             draining: Vec::new(),
             backpressured: Vec::new(),
@@ -130,6 +133,7 @@ impl Wire {
             channel.silence.on_sent(now, message, address, cause);
         }
         self.last_look.get_or_insert(now);
+        channel.reported.is_stale = true;
         let before = channel.buffered_bytes();
         match channel.send(cause, &frame, weight, self.edge.as_deref()) {
             Ok(bytes) => {

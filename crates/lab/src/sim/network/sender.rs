@@ -5,16 +5,18 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
+pub(super) use relay_net::settings::HEADER_BYTES;
 use relay_net::{Repeats, settings};
 use relay_protocol::Time;
 
 use super::congestion::{Burst, Window};
+use super::deliveries::Unreported;
 use super::parcel::{Cargo, Parcel};
 use crate::link::{Nanos, Passage, Path, Uplink};
+use crate::sim::identity::Identity;
 
-/// A packet of 1,500 bytes carries this much, and its Ethernet, IP and TCP headers take this much more of the link.
+/// A packet of 1,500 bytes carries this much.
 pub(super) const SEGMENT_BYTES: u32 = 1448;
-pub(super) const HEADER_BYTES: u32 = 66;
 /// What the kernel takes in for a process that does not read: Linux's default receive buffer.
 const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 const USER_TIMEOUT: Nanos = settings::USER_TIMEOUT.as_nanos() as Nanos;
@@ -51,6 +53,8 @@ pub(super) struct Way<'a> {
     /// When the sender's CPU hands bytes to the link.
     pub ready: Nanos,
     pub uplink: &'a mut Uplink,
+    /// Where bursts are noted, and for which receiver.
+    pub unreported: Option<(&'a mut Unreported, Identity)>,
     pub path: &'a mut Path,
     pub receiver: Receiver,
     /// Until when the receiver's downlink is busy with what it has been sent.
@@ -105,6 +109,11 @@ impl<P> Sender<P> {
         }
         self.waiting_bytes += u64::from(parcel.bytes);
         self.waiting.push_back(parcel);
+    }
+
+    /// The kernel's part of what waits.
+    pub fn unsent_bytes(&self) -> u32 {
+        self.waiting_bytes.min(settings::BUFFERED_BYTES as u64 / 3) as u32
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -199,6 +208,9 @@ impl<P> Sender<P> {
             has_loss: repair > 0,
         };
         self.window.on_sent(way.now, burst);
+        if let Some((unreported, to)) = &mut way.unreported {
+            unreported.bursts.push((*to, wire_bytes, burst));
+        }
         (leaving.last, arrival)
     }
 

@@ -144,6 +144,17 @@ impl Member {
         }
     }
 
+    /// Publishes the advert at once, also to the peer's clients, although its role is the same.
+    pub fn publish_change(&mut self, now: Time) {
+        self.publish_urgently(now);
+        self.change = Some(self.local.own.to_gossip(now));
+    }
+
+    /// Pings the peers that this one watches, without a deadline.
+    pub fn ping_successors(&mut self, now: Time) {
+        probes::successors(&self.local).iter().for_each(|contact| self.local.actions.ping(now, contact));
+    }
+
     /// From now on the peer is reached at `address`, through a relay if `circuit` is set.
     pub fn set_address(&mut self, now: Time, address: Address, circuit: Option<Circuit>) {
         let circuit = circuit.map(Circuit::bounded);

@@ -127,7 +127,7 @@ impl Probes {
 }
 
 /// The next [`WATCHED`] live peers in the ring of ids, the nearest first.
-fn successors(local: &Local) -> Vec<Contact> {
+pub(super) fn successors(local: &Local) -> Vec<Contact> {
     let distance = |id: &NodeId| id.short().wrapping_sub(local.id.short());
     let live = local.table.entries_of(local.table.shard()).filter(|(_, entry)| entry.is_live());
     let mut ring: Vec<_> = live.map(|(id, entry)| (distance(id), entry)).collect();
