@@ -13,6 +13,8 @@ use crate::{Edge, Substream};
 
 /// One read or write moves this much at most, so that streams take turns.
 const TURN_BYTES: usize = 8 << 10;
+/// Under a low limit it moves less, since each stream waits for the turns of all others.
+const LONGEST_TURN: Duration = Duration::from_millis(25);
 
 /// How far a stream may run ahead of the limit. Weights never do, so this is the room that steps have
 /// to pass them.
@@ -106,7 +108,8 @@ impl Gate {
             ready!(wait.as_mut().poll(cx));
             self.wait = None;
         }
-        let bytes = ready!(transfer(cx, wanted.min(TURN_BYTES)))?;
+        let turn = (LONGEST_TURN.as_secs_f64() / self.meter.byte_time_s) as usize;
+        let bytes = ready!(transfer(cx, wanted.min(turn.clamp(1, TURN_BYTES))))?;
         self.meter.charge(bytes);
         let now = Instant::now();
         let excess = (self.meter.clear_at() - now).saturating_sub(self.meter.time_for(BURST_BYTES));

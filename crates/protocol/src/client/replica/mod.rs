@@ -574,17 +574,23 @@ impl Replica {
         if self.span.start > 0 && !log.step().covers(feed.backlog(log)) {
             shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
-        let outbox = &mut shared.outbox;
         let rows = match feed.take_step_before(log, until) {
             Some(step) => Some(step),
-            None if !feed.has_bulk(log) || outbox.backpressured.contains(&self.advert.contact.id) => {
+            None if !feed.has_bulk(log) || shared.outbox.backpressured.contains(&self.advert.contact.id) => {
                 return None;
             }
             None => {
-                let room = outbox.room(now, std::time::Duration::MAX, log.row_bytes(outbox.position_bytes));
-                feed.take_bulk(now, log, room.min(until - feed.next), outbox.position_bytes)
+                let row_bytes = log.row_bytes(shared.config.position_bytes);
+                let window = shared.bulk_window(now, &self.advert, feed.class, row_bytes);
+                if window == 0 {
+                    return Some(now + *POLL_PERIOD.start());
+                }
+                let room = shared.outbox.room(now, std::time::Duration::MAX, row_bytes).min(window);
+                feed.take_bulk(now, log, room.min(until - feed.next), shared.config.position_bytes)
+                    .inspect(|rows| shared.on_bulk_sent(now, &self.advert, rows.count() * row_bytes))
             }
         };
+        let outbox = &mut shared.outbox;
         if let Some(rows) = rows {
             outbox.send(
                 now,

@@ -4,11 +4,13 @@ mod cache_sizes;
 mod downlink_turns;
 mod probing;
 mod starvation;
+mod thin_links;
 
 use std::time::Duration;
 
 use self::downlink_turns::DownlinkTurns;
 use self::starvation::Starvation;
+use self::thin_links::BulkWindows;
 use super::brake::Brake;
 use super::budget::Budget;
 use super::coverage::Coverage;
@@ -68,6 +70,7 @@ pub(super) struct Shared {
     alarms: NewsLimit,
     starvation: Starvation,
     turns: DownlinkTurns,
+    bulk_windows: BulkWindows,
     pub slow_start: SlowStart,
     pub budget: Budget,
     pub brake: Brake,
@@ -98,6 +101,7 @@ impl Shared {
             health_changes: Vec::new(),
             alarms: NewsLimit::new(RENEWAL_PERIOD),
             starvation: Starvation::default(),
+            bulk_windows: BulkWindows::default(),
             turns: DownlinkTurns::default(),
             slow_start: SlowStart::default(),
             budget: Budget::new(),
@@ -206,6 +210,7 @@ impl Shared {
     }
 
     pub fn on_answer(&mut self, now: Time, peer: NodeId, asked: Option<Time>) {
+        self.bulk_windows.on_answer(peer, asked);
         self.discovery.observe_answer(now, peer);
         if let Some(asked) =
             asked.filter(|_| self.detector.is_connected(now, peer) && !self.detector.is_suspect(peer))
@@ -293,6 +298,7 @@ impl Shared {
         self.detector.expire(now);
         self.coverage.presences.expire(now);
         self.slow_start.expire(now);
+        self.bulk_windows.expire(now);
         self.alarms.expire(now);
         self.starvation.expire(now);
     }
@@ -311,6 +317,7 @@ impl Shared {
         let downlink_ms = downlink_share * self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
         let (downlink, uplink) =
             (from_ms(downlink_ms), from_ms(steps as f32 * two_rows(advert.link.up_mbit)));
+        let uplink = uplink.max(thin_links::unchecked_queue(advert.link));
         // The mean includes answers that have waited for a window, and would count that wait over again for each round trip.
         let least = self.detector.least_round_trip(advert.contact.id).unwrap_or(Duration::MAX);
         let slow_start =
