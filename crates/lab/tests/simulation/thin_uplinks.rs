@@ -23,3 +23,10 @@ fn peers_that_believe_a_thousand_times_their_uplinks_serve_nearly_as_much_as_tho
     let [told, untold] = [1.0, 1000.0].map(|mbit| (1..=4).map(|seed| tokens(seed, mbit)).sum::<usize>());
     assert!(untold * 10 > told * 8, "{untold} tokens against {told}");
 }
+
+#[test]
+fn a_herd_goes_on_through_first_hops_whose_downlinks_its_own_token_ids_fill() {
+    for run in crate::known_issues::runs_of_seeds(include_str!("worlds/thin-first-hops.toml"), 1..5) {
+        assert_eq!(run.breaches(), []);
+    }
+}

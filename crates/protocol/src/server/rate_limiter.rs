@@ -24,9 +24,11 @@ const ANSWER_SHARE_MEMORY: Duration = Duration::from_secs(10);
 const MESSAGE_HANDLING: Duration = Duration::from_micros(2);
 const ADVERT_HANDLING: Duration = Duration::from_micros(20);
 
-/// Syncs have an account of their own, so that a flood of them costs nobody their specs.
+/// Syncs have an account of their own, so that a flood of them costs nobody their specs. So have rows, or on a thin uplink a
+/// session would lose its tokens for having asked after them.
 pub(crate) struct RateLimiter {
     syncs: Loads,
+    rows: Loads,
     others: Loads,
     decayed: Time,
     longest_answer: Duration,
@@ -44,8 +46,15 @@ struct Loads {
 /// A message that was let through, until it is paid for.
 pub(crate) struct Permit {
     from: (NodeId, SourceIp),
-    is_sync: bool,
+    account: Account,
     time: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Account {
+    Syncs,
+    Rows,
+    Others,
 }
 
 impl RateLimiter {
@@ -53,37 +62,46 @@ impl RateLimiter {
         let loads = |share| Loads { share, ..Loads::default() };
         RateLimiter {
             syncs: loads(1.0 / 128.0),
+            rows: loads(1.0 / 8.0),
             others: loads(1.0 / 8.0),
             decayed: Time::ZERO,
             longest_answer: link.up_time(ANSWER_BYTES),
         }
     }
 
-    pub fn admit(&self, from: NodeId, address: SourceIp, message: &Message) -> Option<Permit> {
-        let is_sync = matches!(message, Message::Sync { .. });
-        let time = match message {
-            Message::Inputs { .. } => Duration::ZERO,
+    pub fn admit(&mut self, from: NodeId, address: SourceIp, message: &Message) -> Option<Permit> {
+        let (account, time) = match message {
+            Message::Sync { .. } => (Account::Syncs, MESSAGE_HANDLING),
+            Message::Inputs { .. } => (Account::Rows, Duration::ZERO),
             Message::Gossip(entries)
             | Message::SyncReply { entries, .. }
-            | Message::Redirect { entries, .. } => ADVERT_HANDLING * entries.len() as u32,
-            _ => MESSAGE_HANDLING,
+            | Message::Redirect { entries, .. } => (Account::Others, ADVERT_HANDLING * entries.len() as u32),
+            _ => (Account::Others, MESSAGE_HANDLING),
         };
-        let loads = if is_sync { &self.syncs } else { &self.others };
+        let loads = self.loads(account);
         // Nobody repeats a close, and it needs no answer.
         let is_admitted = matches!(message, Message::Close { .. }) || !loads.is_over_share(from, address);
-        is_admitted.then_some(Permit { from: (from, address), is_sync, time })
+        is_admitted.then_some(Permit { from: (from, address), account, time })
     }
 
     /// Notes that a message kept the uplink busy for `answering`.
     pub fn charge(&mut self, permit: Permit, answering: Duration) {
-        let answering = if permit.is_sync { answering } else { answering.min(self.longest_answer) };
+        let answering =
+            if permit.account == Account::Syncs { answering } else { answering.min(self.longest_answer) };
         let load = (permit.time + answering).div_duration_f32(ANSWER_SHARE_MEMORY);
-        let (loads, (from, address)) =
-            (if permit.is_sync { &mut self.syncs } else { &mut self.others }, permit.from);
+        let (loads, (from, address)) = (self.loads(permit.account), permit.from);
         loads.total += load;
         if load > 0.0 && loads.total > BUSY / 4.0 {
             add(&mut loads.nodes, from, load);
             add(&mut loads.addresses, address, load);
+        }
+    }
+
+    fn loads(&mut self, account: Account) -> &mut Loads {
+        match account {
+            Account::Syncs => &mut self.syncs,
+            Account::Rows => &mut self.rows,
+            Account::Others => &mut self.others,
         }
     }
 
@@ -95,7 +113,7 @@ impl RateLimiter {
             *load *= kept;
             *load > LEAST_LOAD
         };
-        for loads in [&mut self.syncs, &mut self.others] {
+        for loads in [&mut self.syncs, &mut self.rows, &mut self.others] {
             loads.total *= kept;
             loads.nodes.retain(|_, load| decay(load));
             loads.addresses.retain(|_, load| decay(load));
