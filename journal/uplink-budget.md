@@ -84,7 +84,6 @@ Its broken promises are long waits, all on seed 15. In the small `chats`, seeds 
 
 - **First tokens are later on full links**, by 0.6 s in the median in the small `overload`, and by 2.4 s at the 99th percentile. Probably the prompts had been going ahead on their elders' copies.
 - **A link that steps alone fill has no gap for copies.** The first 16 sessions are always admitted, and run as fast as the link allows. That is [W1](bugs/w1-k8-herds.md)'s remaining world, where the histories also need 28 s of a link that lives for 10.
-- **A peer still does not learn a thin uplink.** The budget is in shares of the speed that it was told.
 - **The longer pauses of `cpus` and `lossy`** since copies came were not traced.
 
 ## What its tests found

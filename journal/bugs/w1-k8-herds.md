@@ -52,12 +52,15 @@ losses with contexts of 1,100 positions. What is left to try must act before the
 [Taps and copies](../copies.md) do act before the loss, and have mended the first cause: its test, `a_herd_resumes_in_time_when_two_peers_must_replace_one`, now holds on all 40 seeds.
 What is left is a herd whose copies have not filled. [A budget for each uplink](../uplink-budget.md) has made those fewer, but a link that steps alone fill still has no room for them.
 
-Real processes show a second remainder (`python3 audit taps:1202 taps:1209`). The herd reached its copies in 0.3 s, but then went to and fro between two holders with thin links, and five
-sessions waited up to 11.5 s. 4fe21244 waits up to 21 s there. A simulated likeness of that world had no wait of over 1 s on 16 runs, so the cause is not known, and it has no test of its own.
+A herd that reached its copies at once, and then went to and fro between two holders with thin links, is [mended](../thin-links.md).
+
+One tap is also too few where it takes *three* smaller peers to replace a rig. On seed 4 of the small `chats`, a rig with blocks 11..25 vanished, and its region's desktops held 7..16, 14..22 and 20..30 at most.
+Every pair that could replace it included one of three other rigs. About a third of its 66 sessions had no standby, and many of the rest had a chain of three, of which the last was still filling.
+The one rig that held the whole span took 22 of them, many with cold copies. Three of those waited 10.3 to 12.1 s, and one that replayed through three peers 11.5 s. A second tap has not been tried.
 
 **Test.** `a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.
 
 **Known issue.** When a peer that serves many sessions fails before their standbys have been sent their inputs, as happens behind a full uplink, they can wait 10 to 20 s, or longer
-over thin links. Holders with very thin links can pause them for 12 s even after a prompt failover. Their tokens stay exact.
+over thin links. Their tokens stay exact.
