@@ -1,18 +1,19 @@
 //! Who may call. Loopback alone protects little: any web page can make its visitor's browser call there.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, RETRY_AFTER};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
-use subtle::ConstantTimeEq;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::error::ApiError;
+use crate::keys::Keys;
 use crate::options::Options;
 
 pub struct Access {
-    api_keys: Vec<String>,
+    pub keys: Arc<Keys>,
     cors_origins: Vec<String>,
     allowed_hosts: Vec<String>,
     /// Whether the gateway listens on loopback only.
@@ -37,10 +38,15 @@ pub fn keys_given(headers: &HeaderMap) -> impl Iterator<Item = &str> {
     bearer.map(|(_, token)| token).into_iter().chain(header("x-api-key"))
 }
 
+pub fn no_key() -> ApiError {
+    let advice = "send one of this gateway's keys as `Authorization: Bearer KEY` or as `x-api-key: KEY`";
+    ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice)
+}
+
 impl Access {
     pub fn new(options: &Options, is_local: bool) -> Access {
         Access {
-            api_keys: options.api_keys.clone(),
+            keys: Arc::new(Keys::new(options)),
             cors_origins: options
                 .cors_origins
                 .iter()
@@ -54,7 +60,7 @@ impl Access {
 
     pub fn check(&self, headers: &HeaderMap, area: Area) -> Result<(), ApiError> {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let (host, is_open) = (header(HOST), self.api_keys.is_empty());
+        let (host, is_open) = (header(HOST), self.keys.is_open());
         let forbid = |advice| Err(ApiError::new(StatusCode::FORBIDDEN, "other_site", advice));
 
         // A site can point its own name at 127.0.0.1, and would then pass for ours.
@@ -65,10 +71,8 @@ impl Access {
             );
         }
         if !is_open {
-            let advice =
-                "send one of this gateway's keys as `Authorization: Bearer KEY` or as `x-api-key: KEY`";
             if !keys_given(headers).any(|key| self.accepts(key)) {
-                return Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice));
+                return Err(no_key());
             }
             // Behind a proxy the host may not be the page's, but the browser knows, and no page can set this header.
             if area == Area::Api || headers.get("sec-fetch-site").is_some_and(|site| site == "same-origin") {
@@ -96,7 +100,7 @@ impl Access {
 
     /// The key that let a caller in, which may be empty on a gateway with no keys.
     pub fn key_of<'a>(&self, mut keys_given: impl Iterator<Item = &'a str>) -> &'a str {
-        keys_given.find(|key| self.api_keys.is_empty() || self.accepts(key)).unwrap_or_default()
+        keys_given.find(|key| self.accepts(key)).unwrap_or_default()
     }
 
     /// Answers browsers' preflight requests, and tells them which sites may read a response.
@@ -113,7 +117,7 @@ impl Access {
     }
 
     fn accepts(&self, given: &str) -> bool {
-        self.api_keys.iter().any(|key| given.as_bytes().ct_eq(key.as_bytes()).into())
+        self.keys.account(given).is_some()
     }
 
     fn is_own_name(&self, host: &str) -> bool {

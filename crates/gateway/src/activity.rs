@@ -70,8 +70,8 @@ impl Activity {
         Activity { metrics: Metrics::new(), max_sessions, state: Mutex::new(state) }
     }
 
-    /// Takes a place for a session, if one is free.
-    pub fn open(self: &Arc<Self>, id: u64) -> Result<Record, ApiError> {
+    /// Takes a place for a session that was `asked` for then, if one is free.
+    pub fn open(self: &Arc<Self>, id: u64, asked: Instant) -> Result<Record, ApiError> {
         let mut state = self.state();
         if state.sessions.len() >= self.max_sessions {
             self.metrics.count_end("busy");
@@ -81,14 +81,7 @@ impl Activity {
         }
         state.sessions.insert(id, Open::default());
         let log = tracing::info_span!("session", id = %format_args!("{id:016x}"));
-        Ok(Record {
-            activity: self.clone(),
-            id,
-            log,
-            waiting_since: Instant::now(),
-            tokens: 0,
-            outcome: "hung_up",
-        })
+        Ok(Record { activity: self.clone(), id, log, waiting_since: asked, tokens: 0, outcome: "hung_up" })
     }
 
     pub fn summary(&self) -> Summary {

@@ -21,11 +21,13 @@ use crate::served::Served;
 use crate::server::Standing;
 use crate::session::retries::Retries;
 use crate::surveyor::Surveyor;
+use crate::turns::Turns;
 
 pub struct App {
     pub client: Client,
     pub served: Served,
     pub access: Access,
+    pub turns: Turns,
     pub budget: Budget,
     pub growth: Growth,
     /// Apart, since a stream goes on only as fast as it is read.

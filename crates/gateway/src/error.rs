@@ -32,7 +32,8 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> ApiError {
-        let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY_LATER);
+        let retry_after = matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+            .then_some(RETRY_LATER);
         let message = shortened(message);
         ApiError { status, code, message, param: None, retry_after, most_positions: None, excess: None }
     }
@@ -96,6 +97,7 @@ impl ApiError {
             StatusCode::FORBIDDEN => "permission_error",
             StatusCode::NOT_FOUND => "not_found_error",
             StatusCode::PAYLOAD_TOO_LARGE => "request_too_large",
+            StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
             StatusCode::SERVICE_UNAVAILABLE => "overloaded_error",
             status if status.is_client_error() => "invalid_request_error",
             _ => "api_error",

@@ -28,6 +28,7 @@ pub mod fuzz;
 mod generation;
 mod growth;
 mod health;
+mod keys;
 mod lanes;
 mod metrics;
 mod options;
@@ -41,6 +42,7 @@ mod server;
 mod session;
 mod socket;
 mod surveyor;
+mod turns;
 mod unverified;
 
 use std::io;
@@ -62,6 +64,7 @@ use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
 use crate::growth::Growth;
+pub use crate::keys::KeysFile;
 use crate::lanes::Lanes;
 pub use crate::options::{Button, Options, Press};
 pub use crate::peer_metrics::serve_peer_metrics;
@@ -69,6 +72,7 @@ use crate::response_store::ResponseStore;
 pub use crate::schema::sandbox_main;
 use crate::served::Served;
 use crate::surveyor::Surveyor;
+use crate::turns::Turns;
 
 /// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
 const SEND_BUFFER_BYTES: u32 = 32 * 1024;
@@ -100,16 +104,20 @@ impl Gateway {
 
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
         let most_connections = options.max_sessions.saturating_add(BACKLOG as usize);
+        let access = Access::new(&options, is_local);
+        let keys = access.keys.clone();
+        tokio::spawn(stopping.clone().run_until_cancelled_owned(keys.clone().follow_file()));
         let app = Arc::new(App {
             client: client.clone(),
             served: Served::new(client.model().clone(), &options),
-            access: Access::new(&options, is_local),
+            access,
+            turns: Turns::new(keys.are_several()),
             budget: Budget::default(),
             growth: Growth::default(),
             growth_of_streams: Growth::default(),
             retries: Default::default(),
             lanes: Lanes::default(),
-            responses: ResponseStore::new(options.responses.clone(), !options.api_keys.is_empty()),
+            responses: ResponseStore::new(options.responses.clone(), !keys.is_open()),
             surveyor,
             directory,
             invitation,

@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 
+use crate::keys::KeysFile;
+
 /// How a gateway treats its callers.
 pub struct Options {
     /// If there are any, all but `/health` and the dashboard's empty page needs one of them.
     pub api_keys: Vec<String>,
+    /// More keys, each with a name and perhaps a limit. With a file, a key is needed even while it has none.
+    pub keys_file: Option<KeysFile>,
     /// Web sites whose pages may use the API, such as `https://chat.example`, or `*` for all.
     pub cors_origins: Vec<String>,
     /// Names under which the gateway answers, besides `localhost` and its addresses, or `*` for all.
@@ -31,6 +35,7 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             api_keys: Vec::new(),
+            keys_file: None,
             cors_origins: Vec::new(),
             allowed_hosts: Vec::new(),
             model_aliases: Vec::new(),

@@ -1,6 +1,7 @@
 //! A gateway's `/metrics`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
 use axum::extract::State;
@@ -10,6 +11,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::app::App;
+use crate::keys::usage;
 use crate::metrics::exposition;
 use crate::surveyor::holders;
 
@@ -35,6 +37,14 @@ async fn scrape(State(app): State<Arc<App>>) -> Response {
     gateway.register("stalls", "Notices of a stall", metrics.stalls.clone());
     gateway.register("first_token_seconds", "The wait for a first token", metrics.first_token.clone());
     gateway.register("pace_seconds", "The wait for each later token", metrics.pace.clone());
+    let keys = &app.access.keys;
+    let is_stale = gauge(keys.is_stale.load(Relaxed).into());
+    gateway.register(
+        "keys_file_stale",
+        "1 while the keys file cannot be read, and its last good keys hold",
+        is_stale,
+    );
+    usage::register(&keys.accounts(), registry.sub_registry_with_prefix("key"));
 
     let swarm = registry.sub_registry_with_prefix("swarm");
     swarm.register("peers", "Peers that hold or load blocks", gauge(peers.len()));

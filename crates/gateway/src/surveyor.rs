@@ -69,6 +69,18 @@ impl Surveyor {
         let _ = latest.wait_for(|survey| asked < survey.ended + survey.rest() + CURRENT_BEYOND_REST).await;
         self.peers()
     }
+
+    /// How many sessions the holders of every block serve together before a step takes half as long again, as last seen.
+    pub fn easy_sessions(&self, blocks: u16) -> usize {
+        let survey = self.latest.borrow();
+        let serving = survey.adverts.iter().filter(|advert| advert.state == PeerState::Serving);
+        let of_block = |block| {
+            let costs =
+                serving.clone().filter(|advert| advert.span.contains(block)).map(|advert| advert.load.cost);
+            costs.map(|cost| cost.step_ms / cost.position_ms / 2.0).sum::<f32>() as usize
+        };
+        (0..blocks).map(of_block).min().unwrap_or(0)
+    }
 }
 
 /// How many of `peers` serve each block.

@@ -5,7 +5,6 @@
 pub mod batch;
 pub mod retries;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -17,7 +16,6 @@ use relay_net::{Choice, Client, SteeredEvent, peer_name};
 use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 pub use self::batch::Step;
 use crate::access;
@@ -25,12 +23,16 @@ use crate::activity::Record;
 use crate::app::App;
 use crate::budget::Charge;
 use crate::error::ApiError;
+use crate::keys::Account;
 use crate::metrics::stall_reason;
 use crate::response_store::Owner;
+use crate::turns::Turn;
 use crate::unverified::{self, Unverified};
 
 /// A request runs fewer taps at once rather than have them take more than this.
 const TAPS_BYTES: usize = 64 << 20;
+
+const PRIORITY: &str = "relay-priority";
 
 /// One HTTP request's way to the swarm.
 #[derive(Clone)]
@@ -44,18 +46,29 @@ pub struct Caller {
     pub cache_scope: u64,
     /// So does this, and it lasts through a restart.
     pub owner: Owner,
+    /// Whose key that is.
+    account: Arc<Account>,
+    /// Whether it asks only for room that others leave.
+    is_spare: bool,
     /// When its head came.
     pub asked: Instant,
     pub unverified: Unverified,
 }
 
 impl FromRequestParts<Arc<App>> for Caller {
-    type Rejection = Infallible;
+    type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Caller, Infallible> {
-        let cache_scope = app.access.cache_scope(access::keys_given(&parts.headers));
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Caller, ApiError> {
+        let key = app.access.key_of(access::keys_given(&parts.headers));
+        let account = app.access.keys.account(key).ok_or_else(access::no_key)?;
+        let cache_scope = app.access.cache_scope(std::iter::once(key));
         let charge = parts.extensions.get_or_insert_with(|| app.budget.open()).clone();
-        let owner = Owner::of(app.access.key_of(access::keys_given(&parts.headers)));
+        let owner = Owner::of(key);
+        let is_spare = match parts.headers.get(PRIORITY).map(|value| value.as_bytes()) {
+            None | Some(b"normal") => false,
+            Some(b"spare") => true,
+            Some(_) => return Err(ApiError::bad_field(PRIORITY, "this header is `normal` or `spare`")),
+        };
         let unverified = parts.extensions.get().cloned().unwrap_or_default();
         Ok(Caller {
             app: app.clone(),
@@ -63,6 +76,8 @@ impl FromRequestParts<Arc<App>> for Caller {
             charge,
             cache_scope,
             owner,
+            account,
+            is_spare,
             asked: Instant::now(),
             unverified,
         })
@@ -79,7 +94,7 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
-    /// Starts the request's session number `index`. Its drafts keep to `grammar`.
+    /// The request's session number `index`, which starts when it is its key's turn. Its drafts keep to `grammar`.
     pub fn open(
         &self,
         index: usize,
@@ -87,19 +102,19 @@ impl Caller {
         grammar: Option<Grammar>,
         verify: Option<bool>,
     ) -> Result<Session, ApiError> {
-        let (App { activity, options, stopping, .. }, client) = (&*self.app, self.client(verify));
-        let record = activity.open(self.id.wrapping_add(index as u64))?;
+        let App { options, turns, surveyor, .. } = &*self.app;
+        if self.is_spare {
+            turns.set_easy_sessions(surveyor.easy_sessions(self.model().info().blocks));
+        }
         let request =
             Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
-        let events = match request.caller_chooses {
-            true => client.steer_within(request, grammar).boxed(),
-            false => client.generate(request).map(SteeredEvent::Session).boxed(),
-        };
         Ok(Session {
-            client,
-            events,
-            record,
-            stopping: stopping.clone(),
+            started: None,
+            unanswered: Some((request, grammar)),
+            turn: turns.join(self.account.clone(), self.is_spare),
+            id: self.id.wrapping_add(index as u64),
+            app: self.app.clone(),
+            client: self.client(verify),
             unverified: self.unverified.clone(),
         })
     }
@@ -152,10 +167,13 @@ impl Caller {
 
 /// Dropping it frees the chain.
 pub struct Session {
-    events: BoxStream<'static, SteeredEvent>,
+    started: Option<(BoxStream<'static, SteeredEvent>, Record)>,
+    /// What it is started from, for as long as it could be started again.
+    unanswered: Option<(Request, Option<Grammar>)>,
+    turn: Turn,
+    id: u64,
+    app: Arc<App>,
     client: Client,
-    record: Record,
-    stopping: CancellationToken,
     unverified: Unverified,
 }
 
@@ -177,28 +195,76 @@ pub enum Event {
 impl Session {
     /// Not to be called again after an error or `Done`.
     pub async fn next(&mut self) -> Result<Event, ApiError> {
-        let event = match self.stopping.run_until_cancelled(self.events.next()).await.flatten() {
-            None => Err(ApiError::stopping()),
-            Some(SteeredEvent::Choose(choice)) => Ok(Event::Choose(choice)),
-            Some(SteeredEvent::Session(event)) => {
-                self.record.note(&event);
-                if let SessionEvent::Unverified(spans) = &event {
-                    self.unverified.extend(spans);
-                }
-                translate(event, self.client.verifies())
-            }
-        };
+        let outcome = self.app.stopping.clone().run_until_cancelled(self.next_in_turn()).await;
+        let event = outcome.unwrap_or_else(|| Err(ApiError::stopping()));
         match &event {
             Ok(Event::Done(_)) => self.count_as("done"),
-            Err(error) => self.count_as(error.code),
+            Ok(Event::Token(..)) => _ = self.turn.account.tokens.inc(),
+            Ok(Event::Cached(positions)) => _ = self.turn.account.cached_tokens.inc_by((*positions).into()),
             Ok(_) => {}
+            Err(error) => {
+                self.turn.account.refusals.inc_by((error.code == "busy").into());
+                self.count_as(error.code);
+            }
+        }
+        if !matches!(event, Err(_) | Ok(Event::Notice(_)))
+            && let Some((request, _)) = self.unanswered.take()
+        {
+            self.turn.account.sessions.inc();
+            self.turn.account.prompt_tokens.inc_by(request.prompt.len() as u64);
         }
         event
     }
 
+    async fn next_in_turn(&mut self) -> Result<Event, ApiError> {
+        loop {
+            let error = match self.next_of_swarm().await {
+                Err(error) if error.code == "busy" && self.unanswered.is_some() => error,
+                outcome => return outcome,
+            };
+            self.count_as(error.code);
+            self.started = None;
+            if !self.turn.outlasts_refusal(self.app.options.stall_timeout).await {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn start(&mut self) -> Result<(), ApiError> {
+        let max_queue =
+            self.turn.wait().await.inspect_err(|_| self.app.activity.metrics.count_end("busy"))?;
+        let record = self.app.activity.open(self.id, self.turn.joined.into_std())?;
+        let (mut request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
+        request.max_queue = request.max_queue.min(max_queue);
+        let events = match request.caller_chooses {
+            true => self.client.steer_within(request, grammar).boxed(),
+            false => self.client.generate(request).map(SteeredEvent::Session).boxed(),
+        };
+        self.started = Some((events, record));
+        Ok(())
+    }
+
+    async fn next_of_swarm(&mut self) -> Result<Event, ApiError> {
+        if self.started.is_none() {
+            self.start().await?;
+        }
+        let (events, record) = self.started.as_mut().expect("it has been started");
+        let event = match self.turn.allow(events.next()).await?.ok_or_else(ApiError::stopping)? {
+            SteeredEvent::Choose(choice) => return Ok(Event::Choose(choice)),
+            SteeredEvent::Session(event) => event,
+        };
+        record.note(&event);
+        match &event {
+            SessionEvent::Route(_) => self.turn.on_chain(),
+            SessionEvent::Unverified(spans) => self.unverified.extend(spans),
+            _ => {}
+        }
+        translate(event, self.client.verifies())
+    }
+
     /// Sets the outcome under which the metrics will count it, for when the gateway ends it early.
     pub fn count_as(&mut self, outcome: &'static str) {
-        self.record.outcome = outcome;
+        self.started.iter_mut().for_each(|(_, record)| record.outcome = outcome);
     }
 }
 

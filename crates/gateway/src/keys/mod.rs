@@ -1,0 +1,106 @@
+//! The API keys in force, and whose each is.
+
+mod file;
+pub mod usage;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::file::Entry;
+pub use self::file::KeysFile;
+pub use self::usage::Account;
+use crate::options::Options;
+
+/// A change counts once it has been read twice, so a file that an editor is still writing shuts nobody out.
+const READ_EVERY: Duration = Duration::from_millis(400);
+
+pub struct Keys {
+    /// Those of `--api-key`, which are named by their place.
+    fixed: Vec<Entry>,
+    file: Option<KeysFile>,
+    /// By the key's hash, so the time of a search tells nothing of any key.
+    accounts: RwLock<FxHashMap<blake3::Hash, Arc<Account>>>,
+    /// All callers of a gateway with no keys.
+    anyone: Option<Arc<Account>>,
+    /// The file cannot be read, and its last good keys hold.
+    pub is_stale: AtomicBool,
+}
+
+impl Keys {
+    pub fn new(options: &Options) -> Keys {
+        let entry = |(key, place): (&String, usize)| Entry {
+            name: format!("#{place}"),
+            key: key.clone(),
+            max_sessions: usize::MAX,
+        };
+        let (fixed, file) =
+            (Vec::from_iter(options.api_keys.iter().zip(1..).map(entry)), options.keys_file.clone());
+        let anyone = (fixed.is_empty() && file.is_none()).then(|| Account::new("anyone"));
+        let keys = Keys { fixed, file, accounts: RwLock::default(), anyone, is_stale: false.into() };
+        keys.replace(keys.file.as_ref().map_or(&[], |file| &file.entries));
+        keys
+    }
+
+    /// Whether no key is needed. A file with none in it lets nobody in.
+    pub fn is_open(&self) -> bool {
+        self.anyone.is_some()
+    }
+
+    /// Whether there can be several users.
+    pub fn are_several(&self) -> bool {
+        self.fixed.len() > 1 || self.file.is_some()
+    }
+
+    pub fn account(&self, key: &str) -> Option<Arc<Account>> {
+        let accounts = self.accounts.read().expect("nothing panics with the lock");
+        self.anyone.as_ref().or_else(|| accounts.get(&blake3::hash(key.as_bytes()))).cloned()
+    }
+
+    pub fn accounts(&self) -> Vec<Arc<Account>> {
+        self.accounts
+            .read()
+            .expect("nothing panics with the lock")
+            .values()
+            .chain(&self.anyone)
+            .cloned()
+            .collect()
+    }
+
+    /// Keeps to the file, if there is one.
+    pub async fn follow_file(self: Arc<Keys>) {
+        let Some(KeysFile { path, entries }) = self.file.clone() else { return };
+        let (mut settled, mut last) = (Ok(entries.clone()), Ok(entries));
+        loop {
+            tokio::time::sleep(READ_EVERY).await;
+            let to_read = path.clone();
+            let Ok(read) = tokio::task::spawn_blocking(move || KeysFile::read(&to_read)).await else {
+                return;
+            };
+            let read = read.map(|file| file.entries).map_err(|error| error.to_string());
+            if read == last && read != settled {
+                match &read {
+                    Ok(entries) => self.replace(entries),
+                    Err(error) => tracing::warn!("{}: {error}; the keys stay as they were", path.display()),
+                }
+                self.is_stale.store(read.is_err(), Relaxed);
+                settled = last;
+            }
+            last = read;
+        }
+    }
+
+    fn replace(&self, of_file: &[Entry]) {
+        let mut accounts = self.accounts.write().expect("nothing panics with the lock");
+        let mut known = BTreeMap::from_iter(accounts.drain().map(|(_, it)| (it.name.clone(), it)));
+        for Entry { name, key, max_sessions } in self.fixed.iter().chain(of_file) {
+            let account = known.remove(name).unwrap_or_else(|| Account::new(name));
+            account.max_sessions.store(*max_sessions, Relaxed);
+            accounts.insert(blake3::hash(key.as_bytes()), account);
+        }
+    }
+}

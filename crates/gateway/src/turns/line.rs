@@ -1,0 +1,310 @@
+//! Whose session starts next: that of the key which has the fewest.
+//!
+//! Peers take a gateway for one client, so what they have accepted cannot be put in order any more. The line therefore lets only a few
+//! sessions ask for a chain at a time, and those join only short queues. It needs no estimate of the swarm's size: each chain that is
+//! granted lets one more session ask.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::keys::Account;
+
+/// So many sessions may be asking for a chain, and one more for each that has one.
+const LEAST_ASKING: usize = 4;
+/// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
+const COURTESY: Duration = Duration::from_secs(10);
+
+/// What a session is told.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Signal {
+    Wait,
+    /// Start, however long the peers' queues are.
+    Go,
+    /// Start where those are short.
+    GoGently,
+    /// To a spare session: end, since another needs the room.
+    GiveWay,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    Waiting,
+    Asking,
+    /// It was refused, and asks again for the next room that comes free.
+    Owed,
+    Running,
+}
+
+/// A user's name, and whether these are its spare sessions.
+type PartyId = (String, bool);
+
+/// One session's place.
+pub struct Ticket {
+    party: PartyId,
+    number: u64,
+}
+
+#[derive(Default)]
+pub struct Line {
+    /// Unless there can be several users, only spare sessions wait.
+    pub is_shared: bool,
+    /// How many sessions the swarm serves at little cost to each one's pace.
+    pub easy_sessions: usize,
+    parties: BTreeMap<PartyId, Party>,
+    tickets: u64,
+    /// When a session that is not spare last ended.
+    last_served: Option<Instant>,
+}
+
+struct Party {
+    account: Arc<Account>,
+    is_spare: bool,
+    /// The numbers of its sessions in each [`Stage`].
+    stages: [BTreeSet<u64>; 4],
+    signals: BTreeMap<u64, watch::Sender<Signal>>,
+    /// When it last had a turn, as a ticket's number.
+    last_turn: u64,
+}
+
+impl Party {
+    fn at(&self, stage: Stage) -> &BTreeSet<u64> {
+        &self.stages[stage as usize]
+    }
+
+    /// Its sessions that have had their turn.
+    fn open(&self) -> usize {
+        self.signals.len() - self.at(Stage::Waiting).len()
+    }
+
+    /// Those of them that have room, or are to get it.
+    fn share(&self) -> usize {
+        self.open() - self.at(Stage::Asking).len()
+    }
+
+    /// `None` takes the session out.
+    fn put(&mut self, number: u64, stage: Option<Stage>) {
+        self.stages.iter_mut().for_each(|numbers| _ = numbers.remove(&number));
+        match stage {
+            Some(stage) => _ = self.stages[stage as usize].insert(number),
+            None => _ = self.signals.remove(&number),
+        }
+    }
+}
+
+impl Line {
+    pub fn join(&mut self, account: &Arc<Account>, is_spare: bool) -> (Ticket, watch::Receiver<Signal>) {
+        self.tickets += 1;
+        let ticket = Ticket { party: (account.name.clone(), is_spare), number: self.tickets };
+        let party = self.parties.entry(ticket.party.clone()).or_insert_with(|| Party {
+            account: account.clone(),
+            is_spare,
+            stages: Default::default(),
+            signals: BTreeMap::new(),
+            last_turn: 0,
+        });
+        // A user who was removed and added again has a new one.
+        party.account = account.clone();
+        let (sender, signal) = watch::channel(Signal::Wait);
+        party.signals.insert(ticket.number, sender);
+        self.advance(&ticket, Some(Stage::Waiting));
+        (ticket, signal)
+    }
+
+    /// A session has come to `stage`, or has ended.
+    pub fn advance(&mut self, ticket: &Ticket, stage: Option<Stage>) {
+        let party = self.parties.get_mut(&ticket.party).expect("a party stays while it has a session");
+        party.put(ticket.number, stage);
+        if stage.is_none() && !party.is_spare {
+            self.last_served = Some(Instant::now());
+        }
+        if party.signals.is_empty() {
+            self.parties.remove(&ticket.party);
+        }
+        self.call();
+    }
+
+    /// A session has been refused. Says whether it is owed room, which is so if spare work or a key with more sessions has some.
+    pub fn claim_room(&mut self, ticket: &Ticket) -> bool {
+        let own = &self.parties[&ticket.party];
+        let has_too_much = |other: &Party| match other.is_spare {
+            true => other.open() > 0,
+            false => !std::ptr::eq(own, other) && other.open() - other.at(Stage::Owed).len() > own.share(),
+        };
+        let is_owed = !own.is_spare
+            && (own.at(Stage::Owed).contains(&ticket.number) || self.parties.values().any(has_too_much));
+        if is_owed {
+            // The youngest have the least to lose.
+            let signals = self.those(true).flat_map(|party| &party.signals);
+            let open =
+                BTreeMap::from_iter(signals.filter(|(_, signal)| *signal.borrow() == Signal::GoGently));
+            open.values()
+                .rev()
+                .take(open.len().div_ceil(4))
+                .for_each(|it| _ = it.send_replace(Signal::GiveWay));
+            self.advance(ticket, Some(Stage::Owed));
+        }
+        is_owed
+    }
+
+    /// Whether a running spare session should rest, since older ones take all that is spare.
+    pub fn must_rest(&self, ticket: &Ticket) -> bool {
+        let older = |party: &Party| party.at(Stage::Running).range(..ticket.number).count();
+        self.most_spare().is_some_and(|most| self.those(true).map(older).sum::<usize>() >= most)
+    }
+
+    pub fn is_at_limit(&self, ticket: &Ticket) -> bool {
+        !self.is_within_limit(&self.parties[&ticket.party])
+    }
+
+    /// Starts all whose turn it is.
+    pub fn call(&mut self) {
+        while let Some((party, signal)) = self.next() {
+            let party = self.parties.get_mut(&party).expect("it was just found");
+            let number = *party.at(Stage::Waiting).first().expect("it has one that waits");
+            party.put(number, Some(Stage::Asking));
+            party.signals[&number].send_replace(signal);
+            self.tickets += 1;
+            party.last_turn = self.tickets;
+        }
+    }
+
+    fn next(&self) -> Option<(PartyId, Signal)> {
+        let is_ready = |party: &Party| !party.at(Stage::Waiting).is_empty() && self.is_within_limit(party);
+        let ready = self.parties.iter().filter(|(_, party)| is_ready(party));
+        let (id, party) = ready.min_by_key(|(_, party)| (party.is_spare, party.open(), party.last_turn))?;
+        // Spare sessions hold up only their like.
+        let rivals = || self.parties.values().filter(|other| party.is_spare || !other.is_spare);
+        let count = |stage| rivals().map(|other| other.at(stage).len()).sum::<usize>();
+        let goes_before = |other: &Party| {
+            !other.at(Stage::Owed).is_empty()
+                && (party.is_spare || other.at(Stage::Running).len() <= party.open())
+        };
+        let is_modest = party.open() <= rivals().map(Party::open).max()? / 4;
+        let signal = match party.is_spare {
+            false if !self.is_shared => Signal::Go,
+            _ if rivals().any(goes_before) => return None,
+            false if is_modest => Signal::Go,
+            true if self.most_spare().is_some_and(|most| self.open(true) >= most) => return None,
+            _ if count(Stage::Asking) < LEAST_ASKING + count(Stage::Running) => Signal::GoGently,
+            _ => return None,
+        };
+        Some((id.clone(), signal))
+    }
+
+    /// A user's spare sessions have what its others leave of its limit.
+    fn is_within_limit(&self, party: &Party) -> bool {
+        let others = party.is_spare.then(|| self.parties.get(&(party.account.name.clone(), false))).flatten();
+        party.open() + others.map_or(0, Party::open) < party.account.max_sessions.load(Relaxed)
+    }
+
+    /// How many spare sessions may run, unless they have the gateway to themselves.
+    fn most_spare(&self) -> Option<usize> {
+        let others = self.open(false);
+        (others > 0 || self.last_served.is_some_and(|at| at.elapsed() < COURTESY))
+            .then(|| self.easy_sessions.saturating_sub(others).max(1))
+    }
+
+    fn those(&self, is_spare: bool) -> impl Iterator<Item = &Party> {
+        self.parties.values().filter(move |party| party.is_spare == is_spare)
+    }
+
+    fn open(&self, is_spare: bool) -> usize {
+        self.those(is_spare).map(Party::open).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Signal::*;
+    use super::*;
+
+    type Place = (Ticket, watch::Receiver<Signal>);
+
+    fn shared() -> Line {
+        Line { is_shared: true, ..Line::default() }
+    }
+
+    fn join(line: &mut Line, account: &Arc<Account>, is_spare: bool, count: usize) -> Vec<Place> {
+        (0..count).map(|_| line.join(account, is_spare)).collect()
+    }
+
+    fn run(line: &mut Line, places: &[Place]) {
+        places.iter().for_each(|place| line.advance(&place.0, Some(Stage::Running)));
+    }
+
+    fn signals(places: &[Place]) -> Vec<Signal> {
+        places.iter().map(|place| *place.1.borrow()).collect()
+    }
+
+    fn started(places: &[Place]) -> usize {
+        signals(places).into_iter().filter(|&signal| signal != Wait).count()
+    }
+
+    #[test]
+    fn a_crowd_starts_as_fast_as_it_is_granted_chains_and_a_smaller_key_passes_it() {
+        let mut line = shared();
+        let alice = join(&mut line, &Account::new("alice"), false, 100);
+        assert_eq!(signals(&alice[..5]), [Go, GoGently, GoGently, GoGently, Wait]);
+        run(&mut line, &alice[..4]);
+        assert_eq!(started(&alice), 12);
+        let bob = join(&mut line, &Account::new("bob"), false, 100);
+        assert_eq!(signals(&bob[..5]), [Go, Go, Go, Go, Wait]);
+        run(&mut line, &alice[4..12]);
+        assert_eq!([started(&alice), started(&bob)], [16, 16]);
+    }
+
+    #[test]
+    fn a_sole_user_never_waits() {
+        assert_eq!(signals(&join(&mut Line::default(), &Account::new("anyone"), false, 100)), [Go; 100]);
+    }
+
+    #[test]
+    fn the_next_room_is_kept_for_the_refused_key_that_has_less() {
+        let (mut line, account) = (shared(), Account::new("alice"));
+        let alice = join(&mut line, &account, false, 2);
+        run(&mut line, &alice[..1]);
+        assert!(!line.claim_room(&alice[1].0));
+        let (bob, _signal) = line.join(&Account::new("bob"), false);
+        assert!(line.claim_room(&bob));
+        alice.iter().for_each(|place| line.advance(&place.0, None));
+        let later = join(&mut line, &account, false, 1);
+        assert!(line.claim_room(&bob) && started(&later) == 0);
+        line.advance(&bob, Some(Stage::Running));
+        assert_eq!(started(&later), 1);
+    }
+
+    #[test]
+    fn a_key_at_its_limit_holds_up_no_other() {
+        let (mut line, account) = (shared(), Account::new("alice"));
+        account.max_sessions.store(1, Relaxed);
+        let (alice, bob) =
+            (join(&mut line, &account, false, 3), join(&mut line, &Account::new("bob"), false, 3));
+        assert_eq!([started(&alice), started(&bob)], [1, 3]);
+        line.advance(&alice[0].0, None);
+        assert!(started(&alice) == 2 && line.is_at_limit(&alice[2].0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spare_sessions_rest_and_give_way_until_others_have_long_been_served() {
+        let (mut line, account) = (Line { easy_sessions: 3, ..Line::default() }, Account::new("anyone"));
+        let spare = join(&mut line, &account, true, 4);
+        run(&mut line, &spare);
+        let resting = |line: &Line| spare.iter().filter(|place| line.must_rest(&place.0)).count();
+        assert!(resting(&line) == 0 && !line.claim_room(&spare[0].0));
+
+        let (urgent, _signal) = line.join(&account, false);
+        let later = join(&mut line, &account, true, 1);
+        assert!(line.claim_room(&urgent));
+        assert_eq!(signals(&spare), [GoGently, GoGently, GoGently, GiveWay]);
+        line.advance(&urgent, None);
+        assert_eq!([resting(&line), started(&later)], [2, 0]);
+        tokio::time::advance(COURTESY).await;
+        line.call();
+        assert_eq!([resting(&line), started(&later)], [0, 1]);
+    }
+}
