@@ -8,6 +8,8 @@ use relay_protocol::{Advert, PeerState};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::turns::Capacity;
+
 /// The rest between two surveys. It grows with their size, so that watching costs a large swarm no more.
 const LEAST_REST: Duration = Duration::from_millis(500);
 const REST_A_PEER: Duration = Duration::from_millis(5);
@@ -23,12 +25,18 @@ pub struct Surveyor {
 
 struct Survey {
     adverts: Vec<Arc<Advert>>,
+    capacity: Capacity,
     ended: Instant,
 }
 
 impl Survey {
     async fn take(client: &Client) -> Survey {
-        Survey { adverts: client.survey().await, ended: Instant::now() }
+        let adverts = client.survey().await;
+        Survey {
+            capacity: Capacity::of(&adverts, client.model().info().blocks),
+            adverts,
+            ended: Instant::now(),
+        }
     }
 
     fn rest(&self) -> Duration {
@@ -70,16 +78,9 @@ impl Surveyor {
         self.peers()
     }
 
-    /// How many sessions the holders of every block serve together before a step takes half as long again, as last seen.
-    pub fn easy_sessions(&self, blocks: u16) -> usize {
-        let survey = self.latest.borrow();
-        let serving = survey.adverts.iter().filter(|advert| advert.state == PeerState::Serving);
-        let of_block = |block| {
-            let costs =
-                serving.clone().filter(|advert| advert.span.contains(block)).map(|advert| advert.load.cost);
-            costs.map(|cost| cost.step_ms / cost.position_ms / 2.0).sum::<f32>() as usize
-        };
-        (0..blocks).map(of_block).min().unwrap_or(0)
+    /// As last seen. Asking does not count as looking.
+    pub fn capacity(&self) -> Capacity {
+        self.latest.borrow().capacity
     }
 }
 

@@ -103,15 +103,13 @@ impl Caller {
         verify: Option<bool>,
     ) -> Result<Session, ApiError> {
         let App { options, turns, surveyor, .. } = &*self.app;
-        if self.is_spare {
-            turns.set_easy_sessions(surveyor.easy_sessions(self.model().info().blocks));
-        }
+        let turn = turns.join(self.account.clone(), self.is_spare, request.prompt.len(), surveyor.capacity());
         let request =
             Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
         Ok(Session {
             started: None,
             unanswered: Some((request, grammar)),
-            turn: turns.join(self.account.clone(), self.is_spare),
+            turn,
             id: self.id.wrapping_add(index as u64),
             app: self.app.clone(),
             client: self.client(verify),
@@ -207,9 +205,10 @@ impl Session {
                 self.count_as(error.code);
             }
         }
-        if !matches!(event, Err(_) | Ok(Event::Notice(_)))
+        if !matches!(event, Err(_) | Ok(Event::Notice(_) | Event::Cached(_)))
             && let Some((request, _)) = self.unanswered.take()
         {
+            self.turn.on_output();
             self.turn.account.sessions.inc();
             self.turn.account.prompt_tokens.inc_by(request.prompt.len() as u64);
         }
@@ -231,11 +230,9 @@ impl Session {
     }
 
     async fn start(&mut self) -> Result<(), ApiError> {
-        let max_queue =
-            self.turn.wait().await.inspect_err(|_| self.app.activity.metrics.count_end("busy"))?;
+        self.turn.wait().await.inspect_err(|_| self.app.activity.metrics.count_end("busy"))?;
         let record = self.app.activity.open(self.id, self.turn.joined.into_std())?;
-        let (mut request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
-        request.max_queue = request.max_queue.min(max_queue);
+        let (request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
         let events = match request.caller_chooses {
             true => self.client.steer_within(request, grammar).boxed(),
             false => self.client.generate(request).map(SteeredEvent::Session).boxed(),

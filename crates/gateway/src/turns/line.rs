@@ -1,10 +1,9 @@
 //! Whose session starts next: that of the key which has the fewest.
 //!
-//! Peers take a gateway for one client, so what they have accepted cannot be put in order any more. The line therefore lets only a few
-//! sessions ask for a chain at a time, and those join only short queues. It needs no estimate of the swarm's size: each chain that is
-//! granted lets one more session ask.
+//! Peers take a gateway for one client, so what they have accepted cannot be put in order any more. The line therefore gives them
+//! only as many prompts as keep them busy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,10 +11,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::Capacity;
 use crate::keys::Account;
 
-/// So many sessions may be asking for a chain, and one more for each that has one.
-const LEAST_ASKING: usize = 4;
+/// A key with no more sessions than this is a person or an agent, and they start at once.
+const FEW: usize = 4;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
 const COURTESY: Duration = Duration::from_secs(10);
 
@@ -23,10 +23,7 @@ const COURTESY: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Signal {
     Wait,
-    /// Start, however long the peers' queues are.
     Go,
-    /// Start where those are short.
-    GoGently,
     /// To a spare session: end, since another needs the room.
     GiveWay,
 }
@@ -34,9 +31,11 @@ pub enum Signal {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {
     Waiting,
-    Asking,
+    /// Its prompt is being read.
+    Starting,
     /// It was refused, and asks again for the next room that comes free.
     Owed,
+    /// It has begun to answer.
     Running,
 }
 
@@ -53,8 +52,7 @@ pub struct Ticket {
 pub struct Line {
     /// Unless there can be several users, only spare sessions wait.
     pub is_shared: bool,
-    /// How many sessions the swarm serves at little cost to each one's pace.
-    pub easy_sessions: usize,
+    pub capacity: Capacity,
     parties: BTreeMap<PartyId, Party>,
     tickets: u64,
     /// When a session that is not spare last ended.
@@ -64,15 +62,15 @@ pub struct Line {
 struct Party {
     account: Arc<Account>,
     is_spare: bool,
-    /// The numbers of its sessions in each [`Stage`].
-    stages: [BTreeSet<u64>; 4],
+    /// For each [`Stage`], its sessions' numbers and the lengths of their prompts.
+    stages: [BTreeMap<u64, usize>; 4],
     signals: BTreeMap<u64, watch::Sender<Signal>>,
     /// When it last had a turn, as a ticket's number.
     last_turn: u64,
 }
 
 impl Party {
-    fn at(&self, stage: Stage) -> &BTreeSet<u64> {
+    fn at(&self, stage: Stage) -> &BTreeMap<u64, usize> {
         &self.stages[stage as usize]
     }
 
@@ -81,23 +79,23 @@ impl Party {
         self.signals.len() - self.at(Stage::Waiting).len()
     }
 
-    /// Those of them that have room, or are to get it.
-    fn share(&self) -> usize {
-        self.open() - self.at(Stage::Asking).len()
-    }
-
     /// `None` takes the session out.
     fn put(&mut self, number: u64, stage: Option<Stage>) {
-        self.stages.iter_mut().for_each(|numbers| _ = numbers.remove(&number));
+        let tokens = self.stages.iter_mut().find_map(|it| it.remove(&number)).expect("it is in some stage");
         match stage {
-            Some(stage) => _ = self.stages[stage as usize].insert(number),
+            Some(stage) => _ = self.stages[stage as usize].insert(number, tokens),
             None => _ = self.signals.remove(&number),
         }
     }
 }
 
 impl Line {
-    pub fn join(&mut self, account: &Arc<Account>, is_spare: bool) -> (Ticket, watch::Receiver<Signal>) {
+    pub fn join(
+        &mut self,
+        account: &Arc<Account>,
+        is_spare: bool,
+        tokens: usize,
+    ) -> (Ticket, watch::Receiver<Signal>) {
         self.tickets += 1;
         let ticket = Ticket { party: (account.name.clone(), is_spare), number: self.tickets };
         let party = self.parties.entry(ticket.party.clone()).or_insert_with(|| Party {
@@ -111,7 +109,8 @@ impl Line {
         party.account = account.clone();
         let (sender, signal) = watch::channel(Signal::Wait);
         party.signals.insert(ticket.number, sender);
-        self.advance(&ticket, Some(Stage::Waiting));
+        party.stages[Stage::Waiting as usize].insert(ticket.number, tokens);
+        self.call();
         (ticket, signal)
     }
 
@@ -133,15 +132,14 @@ impl Line {
         let own = &self.parties[&ticket.party];
         let has_too_much = |other: &Party| match other.is_spare {
             true => other.open() > 0,
-            false => !std::ptr::eq(own, other) && other.open() - other.at(Stage::Owed).len() > own.share(),
+            false => !std::ptr::eq(own, other) && other.open() - other.at(Stage::Owed).len() >= own.open(),
         };
         let is_owed = !own.is_spare
-            && (own.at(Stage::Owed).contains(&ticket.number) || self.parties.values().any(has_too_much));
+            && (own.at(Stage::Owed).contains_key(&ticket.number) || self.parties.values().any(has_too_much));
         if is_owed {
             // The youngest have the least to lose.
             let signals = self.those(true).flat_map(|party| &party.signals);
-            let open =
-                BTreeMap::from_iter(signals.filter(|(_, signal)| *signal.borrow() == Signal::GoGently));
+            let open = BTreeMap::from_iter(signals.filter(|(_, signal)| *signal.borrow() == Signal::Go));
             open.values()
                 .rev()
                 .take(open.len().div_ceil(4))
@@ -163,37 +161,44 @@ impl Line {
 
     /// Starts all whose turn it is.
     pub fn call(&mut self) {
-        while let Some((party, signal)) = self.next() {
+        while let Some(party) = self.next() {
             let party = self.parties.get_mut(&party).expect("it was just found");
-            let number = *party.at(Stage::Waiting).first().expect("it has one that waits");
-            party.put(number, Some(Stage::Asking));
-            party.signals[&number].send_replace(signal);
+            let number = *party.at(Stage::Waiting).keys().next().expect("it has one that waits");
+            party.put(number, Some(Stage::Starting));
+            party.signals[&number].send_replace(Signal::Go);
             self.tickets += 1;
             party.last_turn = self.tickets;
         }
     }
 
-    fn next(&self) -> Option<(PartyId, Signal)> {
-        let is_ready = |party: &Party| !party.at(Stage::Waiting).is_empty() && self.is_within_limit(party);
+    fn next(&self) -> Option<PartyId> {
+        let is_ready = |party: &Party| {
+            !party.at(Stage::Waiting).is_empty() && self.is_within_limit(party) && self.has_room_for(party)
+        };
         let ready = self.parties.iter().filter(|(_, party)| is_ready(party));
-        let (id, party) = ready.min_by_key(|(_, party)| (party.is_spare, party.open(), party.last_turn))?;
-        // Spare sessions hold up only their like.
-        let rivals = || self.parties.values().filter(|other| party.is_spare || !other.is_spare);
-        let count = |stage| rivals().map(|other| other.at(stage).len()).sum::<usize>();
+        ready
+            .min_by_key(|(_, party)| (party.is_spare, party.open(), party.last_turn))
+            .map(|(id, _)| id.clone())
+    }
+
+    fn has_room_for(&self, party: &Party) -> bool {
         let goes_before = |other: &Party| {
             !other.at(Stage::Owed).is_empty()
                 && (party.is_spare || other.at(Stage::Running).len() <= party.open())
         };
-        let is_modest = party.open() <= rivals().map(Party::open).max()? / 4;
-        let signal = match party.is_spare {
-            false if !self.is_shared => Signal::Go,
-            _ if rivals().any(goes_before) => return None,
-            false if is_modest => Signal::Go,
-            true if self.most_spare().is_some_and(|most| self.open(true) >= most) => return None,
-            _ if count(Stage::Asking) < LEAST_ASKING + count(Stage::Running) => Signal::GoGently,
-            _ => return None,
-        };
-        Some((id.clone(), signal))
+        match party.is_spare {
+            false if !self.is_shared => true,
+            _ if self.parties.values().any(goes_before) => false,
+            false if party.signals.len() <= FEW => true,
+            true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
+            _ => {
+                let next = party.at(Stage::Waiting).values().next().unwrap_or(&0);
+                let prompts = self.parties.values().map(|party| party.at(Stage::Starting));
+                prompts.clone().map(BTreeMap::len).sum::<usize>() < self.capacity.prompts
+                    || prompts.flat_map(BTreeMap::values).sum::<usize>() + next / 2
+                        < self.capacity.prompt_tokens
+            }
+        }
     }
 
     /// A user's spare sessions have what its others leave of its limit.
@@ -206,7 +211,7 @@ impl Line {
     fn most_spare(&self) -> Option<usize> {
         let others = self.open(false);
         (others > 0 || self.last_served.is_some_and(|at| at.elapsed() < COURTESY))
-            .then(|| self.easy_sessions.saturating_sub(others).max(1))
+            .then(|| self.capacity.easy_sessions.saturating_sub(others).max(1))
     }
 
     fn those(&self, is_spare: bool) -> impl Iterator<Item = &Party> {
@@ -226,11 +231,15 @@ mod tests {
     type Place = (Ticket, watch::Receiver<Signal>);
 
     fn shared() -> Line {
-        Line { is_shared: true, ..Line::default() }
+        Line {
+            is_shared: true,
+            capacity: Capacity { prompts: 2, prompt_tokens: 60, easy_sessions: 3 },
+            ..Line::default()
+        }
     }
 
     fn join(line: &mut Line, account: &Arc<Account>, is_spare: bool, count: usize) -> Vec<Place> {
-        (0..count).map(|_| line.join(account, is_spare)).collect()
+        (0..count).map(|_| line.join(account, is_spare, 10)).collect()
     }
 
     fn run(line: &mut Line, places: &[Place]) {
@@ -246,16 +255,17 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_starts_as_fast_as_it_is_granted_chains_and_a_smaller_key_passes_it() {
+    fn a_crowd_starts_as_fast_as_its_prompts_are_read_and_a_smaller_key_passes_it() {
         let mut line = shared();
         let alice = join(&mut line, &Account::new("alice"), false, 100);
-        assert_eq!(signals(&alice[..5]), [Go, GoGently, GoGently, GoGently, Wait]);
-        run(&mut line, &alice[..4]);
-        assert_eq!(started(&alice), 12);
+        assert_eq!(started(&alice), 6);
+        run(&mut line, &alice[..2]);
         let bob = join(&mut line, &Account::new("bob"), false, 100);
-        assert_eq!(signals(&bob[..5]), [Go, Go, Go, Go, Wait]);
-        run(&mut line, &alice[4..12]);
-        assert_eq!([started(&alice), started(&bob)], [16, 16]);
+        assert_eq!([started(&alice), started(&bob)], [8, FEW]);
+        run(&mut line, &alice[2..8]);
+        assert_eq!([started(&alice), started(&bob)], [8, 6]);
+        run(&mut line, &bob[..6]);
+        assert_eq!([started(&alice), started(&bob)], [10, 10]);
     }
 
     #[test]
@@ -269,7 +279,7 @@ mod tests {
         let alice = join(&mut line, &account, false, 2);
         run(&mut line, &alice[..1]);
         assert!(!line.claim_room(&alice[1].0));
-        let (bob, _signal) = line.join(&Account::new("bob"), false);
+        let (bob, _signal) = line.join(&Account::new("bob"), false, 10);
         assert!(line.claim_room(&bob));
         alice.iter().for_each(|place| line.advance(&place.0, None));
         let later = join(&mut line, &account, false, 1);
@@ -291,16 +301,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn spare_sessions_rest_and_give_way_until_others_have_long_been_served() {
-        let (mut line, account) = (Line { easy_sessions: 3, ..Line::default() }, Account::new("anyone"));
+        let (mut line, account) = (Line { is_shared: false, ..shared() }, Account::new("anyone"));
         let spare = join(&mut line, &account, true, 4);
         run(&mut line, &spare);
         let resting = |line: &Line| spare.iter().filter(|place| line.must_rest(&place.0)).count();
         assert!(resting(&line) == 0 && !line.claim_room(&spare[0].0));
 
-        let (urgent, _signal) = line.join(&account, false);
+        let (urgent, _signal) = line.join(&account, false, 10);
         let later = join(&mut line, &account, true, 1);
         assert!(line.claim_room(&urgent));
-        assert_eq!(signals(&spare), [GoGently, GoGently, GoGently, GiveWay]);
+        assert_eq!(signals(&spare), [Go, Go, Go, GiveWay]);
         line.advance(&urgent, None);
         assert_eq!([resting(&line), started(&later)], [2, 0]);
         tokio::time::advance(COURTESY).await;

@@ -1,5 +1,6 @@
 //! Shares the swarm among a gateway's keys. journal/fair-turns.md says why in this way.
 
+mod capacity;
 mod line;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use axum::http::StatusCode;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::capacity::Capacity;
 use self::line::{Line, Signal, Stage, Ticket};
 use crate::error::ApiError;
 use crate::keys::Account;
@@ -18,8 +20,6 @@ use crate::keys::Account;
 const LONGEST_WAIT: Duration = Duration::from_secs(12);
 /// A session that has lost time here, and has no chain by now, is refused. Later it is not refused any more.
 const LATEST_REFUSAL: Duration = Duration::from_secs(28);
-/// The longest queue that a session joins gently. A peer raises that to twice the session's own work, so it never runs dry.
-const GENTLE_QUEUE: Duration = Duration::from_secs(1);
 /// How often a session that waits looks at what time alone may have changed, or asks again for the room that it is owed.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -36,17 +36,15 @@ impl Turns {
         turns
     }
 
-    /// Says how many sessions the swarm serves at little cost to each one's pace.
-    pub fn set_easy_sessions(&self, sessions: usize) {
-        self.line().easy_sessions = sessions;
-    }
-
-    pub fn join(&self, account: Arc<Account>, is_spare: bool) -> Turn {
-        let (ticket, signal) = self.line().join(&account, is_spare);
+    /// For a session whose prompt has so many `tokens`, in a swarm that now has this `capacity`.
+    pub fn join(&self, account: Arc<Account>, is_spare: bool, tokens: usize, capacity: Capacity) -> Turn {
+        let mut line = self.line();
+        line.capacity = capacity;
+        let (ticket, signal) = line.join(&account, is_spare, tokens);
         account.waiting.inc();
         let is_delayed = *signal.borrow() == Signal::Wait;
         let (turns, joined, stage) = (self.clone(), Instant::now(), Stage::Waiting);
-        Turn { turns, account, ticket, signal, is_spare, joined, stage, is_delayed }
+        Turn { turns, account, ticket, signal, is_spare, joined, stage, is_delayed, has_chain: false }
     }
 
     fn line(&self) -> MutexGuard<'_, Line> {
@@ -63,13 +61,14 @@ pub struct Turn {
     is_spare: bool,
     pub joined: Instant,
     stage: Stage,
+    has_chain: bool,
     /// Whether it has lost time here, of which the swarm's client knows nothing.
     is_delayed: bool,
 }
 
 impl Turn {
-    /// Waits until the session may start, and says how long a queue it may join.
-    pub async fn wait(&mut self) -> Result<Duration, ApiError> {
+    /// Waits until the session may start.
+    pub async fn wait(&mut self) -> Result<(), ApiError> {
         while timeout(LOOK_EVERY, self.signal.wait_for(|&signal| signal != Signal::Wait)).await.is_err() {
             if self.joined.elapsed() >= LONGEST_WAIT {
                 return Err(self.refusal());
@@ -79,17 +78,17 @@ impl Turn {
         if self.stage == Stage::Waiting {
             self.account.waiting.dec();
             self.account.open.inc();
-            self.stage = Stage::Asking;
+            self.stage = Stage::Starting;
         }
-        Ok(if *self.signal.borrow() == Signal::Go { Duration::MAX } else { GENTLE_QUEUE })
+        Ok(())
     }
 
     /// The session's `next` event, once it may have that, unless it must end first.
     pub async fn allow<T>(&mut self, next: impl Future<Output = T>) -> Result<T, ApiError> {
-        let Turn { turns, ticket, signal, is_spare, stage, .. } = self;
-        let (is_spare, has_chain) = (*is_spare, *stage == Stage::Running);
+        let Turn { turns, ticket, signal, .. } = self;
+        let (is_spare, has_chain, is_running) = (self.is_spare, self.has_chain, self.stage == Stage::Running);
         let rested = async {
-            while is_spare && has_chain && turns.line().must_rest(ticket) {
+            while is_spare && is_running && turns.line().must_rest(ticket) {
                 sleep(LOOK_EVERY).await;
             }
             next.await
@@ -105,8 +104,19 @@ impl Turn {
     }
 
     pub fn on_chain(&mut self) {
-        if std::mem::replace(&mut self.stage, Stage::Running) != Stage::Running {
-            self.turns.line().advance(&self.ticket, Some(Stage::Running));
+        self.has_chain = true;
+        if self.stage == Stage::Owed {
+            self.advance(Stage::Starting);
+        }
+    }
+
+    pub fn on_output(&mut self) {
+        self.advance(Stage::Running);
+    }
+
+    fn advance(&mut self, stage: Stage) {
+        if std::mem::replace(&mut self.stage, stage) != stage {
+            self.turns.line().advance(&self.ticket, Some(stage));
         }
     }
 
@@ -114,10 +124,10 @@ impl Turn {
     pub async fn outlasts_refusal(&mut self, stall_timeout: Duration) -> bool {
         let waited = self.joined.elapsed();
         let goes_on = if waited < LATEST_REFUSAL {
-            self.stage = Stage::Asking;
+            (self.stage, self.has_chain) = (Stage::Owed, false);
             self.turns.line().claim_room(&self.ticket)
         } else {
-            self.is_delayed && self.stage == Stage::Running && !self.is_spare && waited < stall_timeout
+            self.is_delayed && self.has_chain && !self.is_spare && waited < stall_timeout
         };
         if goes_on {
             self.is_delayed = true;
