@@ -78,8 +78,11 @@ impl Surveyor {
         self.peers()
     }
 
-    /// As last seen. Asking does not count as looking.
-    pub fn capacity(&self) -> Capacity {
+    /// As last seen.
+    pub fn capacity(&self, counts_as_looking: bool) -> Capacity {
+        if counts_as_looking {
+            self.looked.notify_one();
+        }
         self.latest.borrow().capacity
     }
 }

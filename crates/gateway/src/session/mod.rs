@@ -103,7 +103,12 @@ impl Caller {
         verify: Option<bool>,
     ) -> Result<Session, ApiError> {
         let App { options, turns, surveyor, .. } = &*self.app;
-        let turn = turns.join(self.account.clone(), self.is_spare, request.prompt.len(), surveyor.capacity());
+        let turn = turns.join(
+            self.account.clone(),
+            self.is_spare,
+            request.prompt.len(),
+            surveyor.capacity(self.is_spare),
+        );
         let request =
             Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
         Ok(Session {

@@ -1,37 +1,56 @@
-//! How much a swarm can be given at once, by its peers' adverts.
+//! How much a swarm can be given at once.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use relay_protocol::{Advert, PeerState};
+use tokio::time::Instant;
 
-/// Enough to cover the round trips in which the next prompts get their chains.
-const PROMPTS_MS: f32 = 1000.0;
+/// A swarm that is given what it reads in this time has a queue of about this length.
+const QUEUE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// What its adverts say.
+#[derive(Clone, Copy, Default)]
 pub struct Capacity {
-    /// The prompts that keep it busy: one for each peer, or more if they have fewer than `prompt_tokens` together.
-    pub prompts: usize,
-    pub prompt_tokens: usize,
-    /// How many sessions it serves before a step takes half as long again.
+    /// Each can be reading a prompt, however long that takes.
+    pub peers: usize,
+    /// How many sessions they serve before a step takes half as long again.
     pub easy_sessions: usize,
 }
 
 impl Capacity {
     pub fn of(adverts: &[Arc<Advert>], blocks: u16) -> Capacity {
         let serving = adverts.iter().filter(|it| it.state == PeerState::Serving && !it.span.is_empty());
-        let of_scarcest_block = |of_peer: fn(&Advert) -> f32| {
-            let of_block = |block| {
-                serving.clone().filter(|it| it.span.contains(block)).map(|it| of_peer(it)).sum::<f32>()
-            };
-            (0..blocks).map(|block| of_block(block).ceil() as usize).min().unwrap_or(0)
+        let easy_sessions = |block| {
+            let costs = serving.clone().filter(|it| it.span.contains(block)).map(|it| it.load.cost);
+            costs.map(|cost| cost.step_ms / cost.position_ms / 2.0).sum::<f32>() as usize
         };
-        let prompt_tokens =
-            of_scarcest_block(|it| PROMPTS_MS / (it.load.cost.position_ms * f32::from(it.span.len())));
         Capacity {
-            // A hole says nothing of the swarm's speed, and sessions should learn of it for themselves.
-            prompts: if prompt_tokens == 0 { usize::MAX } else { serving.clone().count() },
-            prompt_tokens,
-            easy_sessions: of_scarcest_block(|it| it.load.cost.step_ms / it.load.cost.position_ms / 2.0),
+            peers: serving.clone().count(),
+            easy_sessions: (0..blocks).map(easy_sessions).min().unwrap_or(0),
         }
+    }
+}
+
+/// When each of the latest prompts had been read, and its length.
+#[derive(Default)]
+pub struct Throughput(VecDeque<(Instant, usize)>);
+
+impl Throughput {
+    pub fn on_read(&mut self, tokens: usize) {
+        self.0.drain(..self.expired());
+        self.0.push_back((Instant::now(), tokens));
+    }
+
+    /// Whether the swarm has just read as much. Tokens alone would not do, since those of a cached prompt cost nothing.
+    pub fn covers(&self, prompts: usize, tokens: usize) -> bool {
+        let recent = self.0.range(self.expired()..);
+        prompts <= recent.len() && tokens <= recent.map(|&(_, tokens)| tokens).sum()
+    }
+
+    fn expired(&self) -> usize {
+        let now = Instant::now();
+        self.0.partition_point(|&(at, _)| at + QUEUE <= now)
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::Capacity;
+use super::capacity::{Capacity, Throughput};
 use crate::keys::Account;
 
 /// A key with no more sessions than this is a person or an agent, and they start at once.
@@ -53,6 +53,7 @@ pub struct Line {
     /// Unless there can be several users, only spare sessions wait.
     pub is_shared: bool,
     pub capacity: Capacity,
+    throughput: Throughput,
     parties: BTreeMap<PartyId, Party>,
     tickets: u64,
     /// When a session that is not spare last ended.
@@ -79,13 +80,14 @@ impl Party {
         self.signals.len() - self.at(Stage::Waiting).len()
     }
 
-    /// `None` takes the session out.
-    fn put(&mut self, number: u64, stage: Option<Stage>) {
+    /// `None` takes the session out. Returns its prompt's length.
+    fn put(&mut self, number: u64, stage: Option<Stage>) -> usize {
         let tokens = self.stages.iter_mut().find_map(|it| it.remove(&number)).expect("it is in some stage");
         match stage {
             Some(stage) => _ = self.stages[stage as usize].insert(number, tokens),
             None => _ = self.signals.remove(&number),
         }
+        tokens
     }
 }
 
@@ -117,7 +119,10 @@ impl Line {
     /// A session has come to `stage`, or has ended.
     pub fn advance(&mut self, ticket: &Ticket, stage: Option<Stage>) {
         let party = self.parties.get_mut(&ticket.party).expect("a party stays while it has a session");
-        party.put(ticket.number, stage);
+        let tokens = party.put(ticket.number, stage);
+        if stage == Some(Stage::Running) {
+            self.throughput.on_read(tokens);
+        }
         if stage.is_none() && !party.is_spare {
             self.last_served = Some(Instant::now());
         }
@@ -192,11 +197,10 @@ impl Line {
             false if party.signals.len() <= FEW => true,
             true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
             _ => {
-                let next = party.at(Stage::Waiting).values().next().unwrap_or(&0);
-                let prompts = self.parties.values().map(|party| party.at(Stage::Starting));
-                prompts.clone().map(BTreeMap::len).sum::<usize>() < self.capacity.prompts
-                    || prompts.flat_map(BTreeMap::values).sum::<usize>() + next / 2
-                        < self.capacity.prompt_tokens
+                let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
+                let with_next = starting.chain(party.at(Stage::Waiting).values().next());
+                let prompts = with_next.clone().count();
+                prompts <= self.capacity.peers.max(1) || self.throughput.covers(prompts, with_next.sum())
             }
         }
     }
@@ -231,11 +235,7 @@ mod tests {
     type Place = (Ticket, watch::Receiver<Signal>);
 
     fn shared() -> Line {
-        Line {
-            is_shared: true,
-            capacity: Capacity { prompts: 2, prompt_tokens: 60, easy_sessions: 3 },
-            ..Line::default()
-        }
+        Line { is_shared: true, capacity: Capacity { peers: 2, easy_sessions: 3 }, ..Line::default() }
     }
 
     fn join(line: &mut Line, account: &Arc<Account>, is_spare: bool, count: usize) -> Vec<Place> {
@@ -254,18 +254,23 @@ mod tests {
         signals(places).into_iter().filter(|&signal| signal != Wait).count()
     }
 
-    #[test]
-    fn a_crowd_starts_as_fast_as_its_prompts_are_read_and_a_smaller_key_passes_it() {
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_starts_as_fast_as_prompts_are_read_and_a_smaller_key_passes_it() {
         let mut line = shared();
         let alice = join(&mut line, &Account::new("alice"), false, 100);
-        assert_eq!(started(&alice), 6);
-        run(&mut line, &alice[..2]);
+        assert_eq!(started(&alice), FEW);
+        run(&mut line, &alice[..8]);
         let bob = join(&mut line, &Account::new("bob"), false, 100);
-        assert_eq!([started(&alice), started(&bob)], [8, FEW]);
-        run(&mut line, &alice[2..8]);
-        assert_eq!([started(&alice), started(&bob)], [8, 6]);
-        run(&mut line, &bob[..6]);
-        assert_eq!([started(&alice), started(&bob)], [10, 10]);
+        assert_eq!([started(&alice), started(&bob)], [16, FEW]);
+        run(&mut line, &alice[8..16]);
+        assert_eq!([started(&alice), started(&bob)], [16, 16]);
+
+        // A swarm that slows down gets one prompt for each peer.
+        for place in bob[..16].chunks(1) {
+            tokio::time::advance(Duration::from_secs(2)).await;
+            run(&mut line, place);
+        }
+        assert_eq!([started(&alice), started(&bob)], [17, 17]);
     }
 
     #[test]
