@@ -17,6 +17,11 @@ use crate::swarm::Invitation;
 #[error("{0}")]
 pub struct BadInput(pub String);
 
+/// A gateway's word that some blocks have no holder.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoHolder(pub String);
+
 impl Code {
     fn of(cause: &(dyn Error + 'static)) -> Option<Code> {
         if let Some(error) = cause.downcast_ref() {
@@ -44,6 +49,9 @@ impl Code {
                 &ModelError::Write { .. } | &ModelError::WrongArithmetic { .. } | &ModelError::Device(_)
             ))
             .then_some(Code::BadInput);
+        }
+        if cause.is::<NoHolder>() {
+            return Some(Code::NoHolder);
         }
         (cause.is::<BadInput>() || cause.is::<InputError>()).then_some(Code::BadInput)
     }

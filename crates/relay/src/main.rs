@@ -1,6 +1,7 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
 mod arguments;
+mod batch;
 mod chat;
 mod completions;
 mod device;
@@ -80,6 +81,8 @@ enum Command {
     Generate(generate::Args),
     /// Serve a swarm over HTTP: an OpenAI-compatible API, a dashboard and metrics
     Gateway(gateway::Args),
+    /// Run a file of requests in OpenAI's batch format, in a gateway's spare room
+    Batch(batch::Args),
     /// List a swarm's peers, and the holders and free KV cache of each block
     Status(status::Args),
     /// Say whether a model fits some machines, and about how fast it will be
@@ -142,6 +145,7 @@ fn main() -> ExitCode {
         Command::Chat(args) => block_on(chat::run(args, output)),
         Command::Generate(args) => block_on(generate::run(args, output)),
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
+        Command::Batch(args) => batch::run(args, output),
         Command::Status(args) => block_on(status::run(args, output)),
         Command::Plan(args) => plan::run(args, output),
         Command::Nearby => block_on(lan::mdns::list(output)),

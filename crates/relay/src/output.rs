@@ -112,10 +112,16 @@ pub enum Event {
     Liar {
         peer: String,
     },
-    /// So many of a long prompt's positions have passed every block.
+    /// So many of a long prompt's positions have passed every block, or so many of a batch's lines have been dealt with.
     Progress {
         done: u32,
         total: u32,
+    },
+    /// A line of a batch gets no answer.
+    LineFailed {
+        line: usize,
+        custom_id: Option<String>,
+        message: String,
     },
     Token {
         index: u32,
