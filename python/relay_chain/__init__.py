@@ -7,6 +7,7 @@
 
 from .arguments import RelayError
 from .client import Client
+from .operating import Usage, read_batch, usage, write_batch
 from .verifying import UnverifiedWarning
 
-__all__ = ["Client", "RelayError", "UnverifiedWarning"]
+__all__ = ["Client", "RelayError", "UnverifiedWarning", "Usage", "read_batch", "usage", "write_batch"]
