@@ -32,7 +32,7 @@ def keys(tmp_path):
 
 def test_the_file_is_followed_and_a_bad_or_empty_one_opens_nothing(swarm, keys):
     swarm.serve("0..8")
-    gateway = swarm.gateway(f"--api-keys-file {keys}")
+    gateway = swarm.gateway(f"--keys-file {keys}")
     let_in = lambda: [key for key in ["", "a", "b", "c"] if get(gateway, "/v1/models", key).status == 200]
     assert let_in() == ["a", "b"]
     ask(gateway, "a")
@@ -46,7 +46,7 @@ def test_the_file_is_followed_and_a_bad_or_empty_one_opens_nothing(swarm, keys):
     until(lambda: b"keys_file_stale 1\n" in get(gateway, "/metrics", "c").read() and "line 2" in gateway.stderr())
     assert let_in() == ["c"] and "SECRET" not in gateway.stderr()
     with pytest.raises(subprocess.CalledProcessError) as refused:
-        run("gateway", "--join", swarm.join, "--http", "127.0.0.1:0", "--api-keys-file", os.fspath(keys))
+        run("gateway", "--join", swarm.join, "--http", "127.0.0.1:0", "--keys-file", os.fspath(keys))
     assert refused.value.returncode == 2 and b"line 2" in refused.value.stderr
 
     keys.write_text("")
@@ -56,7 +56,7 @@ def test_the_file_is_followed_and_a_bad_or_empty_one_opens_nothing(swarm, keys):
 def test_a_key_at_its_limit_waits_and_others_do_not(swarm, keys):
     keys.write_text(BOTH + "max_sessions = 1")
     swarm.serve("0..8", SLOW)
-    gateway = swarm.gateway(f"--api-keys-file {keys}")
+    gateway = swarm.gateway(f"--keys-file {keys}")
     assert len(ask(gateway, "b", n=3).choices) == 3
     waits = lambda: until(lambda: usage(Client(gateway.url, "a"))["bob"].waiting_sessions == 1)
     with ThreadPoolExecutor() as pool, ask(gateway, "b", max_tokens=8000, stream=True):
@@ -73,7 +73,7 @@ def test_a_key_at_its_limit_waits_and_others_do_not(swarm, keys):
 @pytest.mark.parametrize("peer_flags, gateway_flags", [("--cache-positions 512", ""), ("", "--max-sessions 4")])
 def test_a_crowd_that_takes_all_room_shuts_no_other_key_out_even_as_a_peer_dies(swarm, keys, peer_flags, gateway_flags):
     peers = [swarm.serve("0..8", f"{SLOW} {peer_flags}") for _ in range(2)]
-    gateway, is_over = swarm.gateway(f"--api-keys-file {keys} {gateway_flags}"), threading.Event()
+    gateway, is_over = swarm.gateway(f"--keys-file {keys} {gateway_flags}"), threading.Event()
     used = lambda: usage(Client(gateway.url, "a"))
 
     def crowd(first):

@@ -49,9 +49,9 @@ pub struct Http {
     #[arg(value_parser = NonEmptyStringValueParser::new())]
     api_key: Vec<String>,
     /// Take keys from this TOML file too, and follow its changes. Each user has a table [NAME] with a `key`, and perhaps `max_sessions`
-    #[arg(long, env = "RELAY_API_KEYS_FILE", value_name = "FILE")]
+    #[arg(long, env = "RELAY_KEYS_FILE", value_name = "FILE")]
     #[arg(value_parser = PathBufValueParser::new().try_map(|path| KeysFile::read(&path)))]
-    api_keys_file: Option<KeysFile>,
+    keys_file: Option<KeysFile>,
     /// Let this web site's pages use the API, such as https://chat.example, or * for all. May repeat
     #[arg(long, env = "RELAY_CORS_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
     cors_origin: Vec<String>,
@@ -137,7 +137,7 @@ impl Http {
         };
         let listener = listener
             .with_context(|| format!("cannot serve HTTP on {address}; choose another with --http"))?;
-        if !address.ip().is_loopback() && self.api_key.is_empty() && self.api_keys_file.is_none() {
+        if !address.ip().is_loopback() && self.api_key.is_empty() && self.keys_file.is_none() {
             output
                 .warn(format_args!("anyone who can reach {address} may use it; put a key in RELAY_API_KEY"));
         }
@@ -149,7 +149,7 @@ impl Http {
         let Http { max_sessions, stall_timeout, .. } = *self;
         Options {
             api_keys: self.api_key.clone(),
-            keys_file: self.api_keys_file.clone(),
+            keys_file: self.keys_file.clone(),
             cors_origins: self.cors_origin.clone(),
             allowed_hosts: self.allow_host.clone(),
             model_aliases: self.model_alias.clone(),
