@@ -109,6 +109,7 @@ Read these first, in this order.
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
+| [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
 | [key-order](key-order.md) | a call's arguments may come in any order |
