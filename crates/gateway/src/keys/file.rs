@@ -43,7 +43,7 @@ fn parse(text: &str) -> Result<Vec<Entry>, String> {
 
 fn entry((name, fields): (String, Value)) -> Result<Entry, String> {
     let Value::Table(mut fields) = fields else {
-        return Err(r#"give each user a line such as [alice], and below that key = "SECRET""#.into());
+        return Err(r#"give each user a line such as [alice], and below that key = "…""#.into());
     };
     // The metrics' labels are not escaped.
     if name.is_empty() || name.contains(['"', '\\', '#']) || name.contains(char::is_control) {

@@ -316,8 +316,9 @@ mod tests {
         let later = join(&mut line, &account, true, 1);
         assert!(line.claim_room(&urgent));
         assert_eq!(signals(&spare), [Go, Go, Go, GiveWay]);
+        assert_eq!(resting(&line), 2);
         line.advance(&urgent, None);
-        assert_eq!([resting(&line), started(&later)], [2, 0]);
+        assert_eq!([resting(&line), started(&later)], [1, 0]);
         tokio::time::advance(COURTESY).await;
         line.call();
         assert_eq!([resting(&line), started(&later)], [0, 1]);
