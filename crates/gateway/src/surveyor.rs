@@ -8,6 +8,8 @@ use relay_protocol::{Advert, Listing, PeerState};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::turns::Capacity;
+
 /// The rest between two surveys. It grows with their size, so that watching costs a large swarm no more.
 const LEAST_REST: Duration = Duration::from_millis(500);
 const REST_A_PEER: Duration = Duration::from_millis(5);
@@ -25,12 +27,18 @@ pub struct Surveyor {
 
 struct Survey {
     listing: Listing,
+    capacity: Capacity,
     ended: Instant,
 }
 
 impl Survey {
     async fn take(client: &Client) -> Survey {
-        Survey { listing: client.list_swarm().await, ended: Instant::now() }
+        let listing = client.list_swarm().await;
+        Survey {
+            capacity: Capacity::of(&listing.adverts, client.model().info().blocks),
+            listing,
+            ended: Instant::now(),
+        }
     }
 
     fn rest(&self) -> Duration {
@@ -75,6 +83,14 @@ impl Surveyor {
     /// Whether some shard did not answer the last survey.
     pub fn is_partial(&self) -> bool {
         self.latest.borrow().listing.is_partial
+    }
+
+    /// As last seen.
+    pub fn capacity(&self, counts_as_looking: bool) -> Capacity {
+        if counts_as_looking {
+            self.looked.notify_one();
+        }
+        self.latest.borrow().capacity
     }
 }
 
