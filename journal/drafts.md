@@ -78,6 +78,26 @@ So the planner charges a ring its client's round trip for the share of trips tha
 
 At full size, on seed 1 with `tail_s=40`, the three together took the pace from 205 / 255 to 191 / 248, `first_token_p99` from 7.5 s to 6.0, and refusals from 120 to none.
 
+## Right drafts can starve copies too
+
+In `real-links`, with links of 50 Mbit/s and short answers, drafts broke promises that the scenario otherwise keeps. Its users ask again as soon as they are answered, so faster sessions bring half as many prompts again.
+The price missed that in two ways. A right draft pays only a tenth of it. And the copies were held up by their readers' downlinks, which a source does not count as its debt.
+
+| `real-links`, seeds 1 to 20: no drafts are sold while | broken | near misses | copied, % | mean pace p50 / p99, ms | *pair*'s mean pace |
+| --- | --- | --- | --- | --- | --- |
+| there are none at all | 0 | 1 | 80 | 362 / 429 | |
+| never | 7 | 38 | 47 | 246 / 359 | 96 / 133 |
+| the uplink is 70% busy, and has 1 s of bulk waiting | 2 | 19 | 54 | 287 / 433 | |
+| it is 70% busy | 0 | 5 | 64 | 340 / 453 | |
+| it has 0.3 s of bulk waiting | 0 | 4 | 69 | 315 / 445 | |
+| a quarter of its copies wait for it | 4 | 28 | 53 | 260 / 393 | |
+| a quarter of its copies are filling, whichever end holds them up | 2 | 6 | 75 | 343 / 458 | 102 / 137 |
+| 36% are | 0 | 7 | 72 | 327 / 472 | 99 / 137 |
+| half are | 0 | 10 | 67 | 311 / 454 | 98 / 138 |
+
+Busy links and short queues are everyday in the main job, so those rules would stop most of its drafts. What is kept is **one copy more than 30%**. On seeds 21 to 40 that broke nothing, with 12 near misses and a pace
+of 329 / 464, against 2 and 360 / 437 without drafts. So drafts gain little there, and the slowest sessions lose.
+
 ## Following the bottleneck
 
 None of these was kept. Commit 436426b713c946a8c096f90bfcdedf2f9a270ffc has their code. Each is alone, on the last row above.
