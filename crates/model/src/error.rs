@@ -63,6 +63,8 @@ pub enum InputError {
     TooManyBiases { most: usize },
     #[error("there is no boundary {boundary}; use 1 to {blocks}")]
     NoSuchBoundary { boundary: u16, blocks: u16 },
+    #[error("an intervention cannot be applied: {reason}")]
+    Intervention { reason: String },
     #[error("the model cannot follow this conversation: {reason}")]
     Chat { reason: String },
     #[error("the prompt is too long: {reason}; shorten it")]

@@ -1,18 +1,21 @@
 //! The single-machine run, which every swarm must equal.
 
-use crate::{Blocks, Cache, Digest, Footprint, History, Lane, Model, ModelError, Sampling, SpanLane};
+use crate::{
+    Blocks, Cache, Digest, Footprint, History, Interventions, Lane, Model, ModelError, Sampling, SpanLane,
+};
 use serde::{Deserialize, Serialize};
 use std::{ops::ControlFlow, sync::Arc};
 
 const RESIDENT: &str = "a model that is resident on the CPU cannot fail";
 
 /// A whole model on one machine. Threads may share it, each running its own sessions.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Reference {
     model: Arc<Model>,
     /// The first `kept` blocks. Any others are loaded anew for each pass.
-    resident: Blocks,
+    resident: Arc<Blocks>,
     kept: u16,
+    interventions: Interventions,
 }
 
 /// One session's caches: of the resident blocks, and of the others once it has passed them.
@@ -57,7 +60,12 @@ impl Reference {
         model.load_ends()?;
         let mut resident = Blocks::new(model.clone());
         (0..kept).try_for_each(|index| resident.add(index, on_device.contains(&index)))?;
-        Ok(Self { model, resident, kept })
+        Ok(Self { model, resident: Arc::new(resident), kept, interventions: Interventions::default() })
+    }
+
+    /// The same blocks, for sessions that make these [checked](Interventions::check) changes.
+    pub fn with(&self, interventions: Interventions) -> Reference {
+        Reference { interventions, ..self.clone() }
     }
 
     /// Whether every block is in memory. If not, sessions that run at once each load their own copies.
@@ -173,11 +181,20 @@ impl Reference {
 
     /// Passes rows through the blocks that `caches` are for.
     fn forward(&self, Caches { resident, others }: &mut Caches, rows: &mut [f32]) -> Result<(), ModelError> {
-        let lane = SpanLane { blocks: 0..resident.len() as u16, caches: resident, rows };
-        self.resident.forward(&mut [lane])?;
+        let start = resident.iter().chain(others.iter().flatten()).next().map_or(0, Cache::positions);
+        let (info, mut reached, kept) = (self.model.info(), 0, resident.len() as u16);
+        while reached < kept {
+            let stops = self.interventions.iter().map(|it| it.block + 1).filter(|&stop| stop > reached);
+            let stop = stops.fold(kept, u16::min);
+            let caches = &mut resident[reached.into()..stop.into()];
+            self.resident.forward(&mut [SpanLane { blocks: reached..stop, caches, rows }])?;
+            self.interventions.apply(info, stop - 1, start, rows);
+            reached = stop;
+        }
         for (cache, index) in others.iter_mut().zip(self.kept..) {
             let block = self.model.load_block(index)?;
             block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
+            self.interventions.apply(info, index, start, rows);
         }
         Ok(())
     }

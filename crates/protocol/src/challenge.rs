@@ -3,8 +3,6 @@
 //! The input follows from who asks, so a stranger who passes the challenge on gets the answer to another. Nor can it have the
 //! input computed as a session: no real activation looks like it, and no replica takes rows that do.
 
-use std::ops::Range;
-
 use crate::{Floats, NodeId};
 
 /// Set in the stamp of a [`KnownAnswerTest`](crate::Message::KnownAnswerTest) that is a challenge. A client's stamps are times, which never get there.
@@ -12,8 +10,6 @@ pub(crate) const CHALLENGE: u64 = 1 << 63;
 
 /// Every value of an input has a random sign, and one of 16 magnitudes from here up to 2.5. All are exact in 16 bits.
 const LEAST_MAGNITUDE: f32 = 2.25;
-/// Rounding could hide a small change of the input, so a row with all its magnitudes in this wider range passes for one.
-const TELLTALE: Range<f32> = 2.125..2.625;
 
 /// The `count` values that `asker` means by `stamp`. Every block takes them as activations, even block 0.
 pub(crate) fn input(asker: NodeId, stamp: u64, count: usize) -> Floats {
@@ -23,7 +19,7 @@ pub(crate) fn input(asker: NodeId, stamp: u64, count: usize) -> Floats {
     bytes.into_iter().map(value).collect()
 }
 
-/// Whether a row is, or is close to, part of some challenge's input.
+/// Whether a row is, or is close to, part of some challenge's input. Rounding could hide a small change of it.
 pub(crate) fn is_input(row: &[f32]) -> bool {
-    row.iter().all(|value| TELLTALE.contains(&value.abs()))
+    relay_model::is_reserved_row(row)
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Digest, InputError, ModelInfo, NotFinite, Sampling};
+use relay_model::{Digest, InputError, Interventions, ModelInfo, NotFinite, Sampling};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Spent, Time, Work};
@@ -154,6 +154,8 @@ pub struct Request {
     pub stall_timeout: Duration,
     /// The driver has a drafter for it, which answers each [`Client::poll_draft_order`](crate::Client::poll_draft_order).
     pub is_drafted: bool,
+    /// What it changes in the blocks' outputs. It shares KV cache only with sessions that change the very same.
+    pub interventions: Interventions,
 }
 
 /// Which of a session's blocks a second peer must confirm.
@@ -184,6 +186,7 @@ impl Request {
             trusts_sole_holders: false,
             stall_timeout: Duration::from_secs(600),
             is_drafted: false,
+            interventions: Interventions::default(),
         }
     }
 
@@ -215,6 +218,7 @@ impl Request {
             return Err(InputError::NoSuchBoundary { boundary, blocks: model.blocks });
         }
         self.sampling.check(model.vocabulary)?;
+        self.interventions.check(model)?;
         model.check_prompt(&self.prompt, self.max_tokens)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Blocks, Cache, History, Model, ModelError, NotFinite, Sampling, SpanLane};
+use relay_model::{Blocks, Cache, History, Interventions, Model, ModelError, NotFinite, Sampling, SpanLane};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -110,6 +110,8 @@ pub struct Job {
     pub tap: Option<u16>,
     /// Those rows, once it has reached them.
     pub tapped: Floats,
+    /// What the session changes in the outputs of these blocks.
+    pub interventions: Interventions,
 }
 
 impl Job {
@@ -128,6 +130,7 @@ impl Job {
             tokens: SmallVec::new(),
             tap: None,
             tapped: Floats::new(),
+            interventions: Interventions::default(),
         }
     }
 
@@ -204,9 +207,10 @@ impl Job {
         })
     }
 
-    /// Its tap, if the worker has yet to take it there in this batch.
-    fn next_tap(&self) -> Option<u16> {
-        self.tap.filter(|&tap| self.reached < tap && tap <= self.pass.end)
+    /// The next boundary in this batch at which the worker must keep its rows, or change them.
+    fn next_hook(&self) -> Option<u16> {
+        let hooks = self.interventions.iter().map(|it| it.block + 1).chain(self.tap);
+        hooks.filter(|&hook| self.reached < hook && hook <= self.pass.end).min()
     }
 }
 
@@ -343,8 +347,8 @@ impl Worker {
                 break;
             }
             let end = start.saturating_add(stride);
-            while let Some(tap) = jobs.iter().filter_map(Job::next_tap).min().filter(|&tap| tap < end) {
-                self.compute(&mut jobs, &mut taken, Span::new(0, tap))?;
+            while let Some(hook) = jobs.iter().filter_map(Job::next_hook).min().filter(|&hook| hook < end) {
+                self.compute(&mut jobs, &mut taken, Span::new(0, hook))?;
             }
             self.compute(&mut jobs, &mut taken, Span::new(0, end))?;
         }
@@ -376,8 +380,11 @@ impl Worker {
         let mut moving: SmallVec<[_; 8]> = moving.collect();
         let lanes = moving.iter_mut().map(|(job, caches)| self.lane(job, caches, within));
         self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
-        for (job, _) in moving.iter_mut().filter(|(job, _)| job.tap == Some(job.reached)) {
-            job.tapped = job.values.clone();
+        for (job, _) in &mut moving {
+            job.interventions.apply(self.model.info(), job.reached - 1, job.start, &mut job.values);
+            if job.tap == Some(job.reached) {
+                job.tapped = job.values.clone();
+            }
         }
         let sampled = moving
             .into_iter()

@@ -3,6 +3,7 @@
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use relay_model::{Model, Pooler, Pooling};
+use relay_protocol::Request;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -50,8 +51,11 @@ pub async fn answer(
     if fields.take::<usize>("dimensions")?.is_some_and(|dimensions| dimensions != width) {
         return Err(ApiError::bad_field("dimensions", format_args!("this model's embeddings have {width}")));
     }
-    let (prompts, ignored) =
-        super::read(&caller, fields, move |fields, served| prompts(fields, &served.model)).await?;
+    let ((interventions, prompts), ignored) = super::read(&caller, fields, move |fields, served| {
+        let prompts = prompts(fields, &served.model)?;
+        Ok((order::interventions(fields, &served.model, &prompts, 0)?, prompts))
+    })
+    .await?;
     let tokens: usize = prompts.iter().map(Vec::len).sum();
     // Each number is summed, and then is either a JSON value or a few bytes of text.
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
@@ -60,7 +64,10 @@ pub async fn answer(
     let at_once = caller.charge_taps(&prompts, prompts.len(), verify)?;
 
     let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
-    let start = move |index: usize| caller.tap(index, prompts[index].clone(), blocks, verify);
+    let start = move |index: usize| {
+        let request = Request::tap(prompts[index].clone(), blocks);
+        caller.tap(index, Request { interventions: interventions.clone(), ..request }, verify)
+    };
     batch::collect(poolers.len(), at_once, start, |index, activations| {
         poolers[index].push(&model, &activations);
         Ok(())

@@ -5,8 +5,9 @@
 use axum::response::Response;
 use futures::TryStreamExt;
 use relay_model::{Model, NotFinite};
+use relay_protocol::Request;
 
-use super::order::Prompt;
+use super::order::{self, Prompt};
 use super::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::{Caller, Step};
@@ -27,9 +28,10 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     if fields.peek("normalize").is_some() {
         return Err(ApiError::unsupported("normalize"));
     }
-    let (prompt, ignored) = super::read(&caller, fields, |fields, served| {
+    let ((interventions, prompt), ignored) = super::read(&caller, fields, |fields, served| {
         let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
-        fields.require::<Prompt>("prompt")?.encode(&served.model, "prompt", add_start)
+        let prompt = fields.require::<Prompt>("prompt")?.encode(&served.model, "prompt", add_start)?;
+        Ok((order::interventions(fields, &served.model, std::slice::from_ref(&prompt), 0)?, prompt))
     })
     .await?;
     if let Some(name) = ignored.0.iter().find(|name| !HARMLESS.contains(&name.as_str())) {
@@ -38,7 +40,7 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
 
     caller.charge_taps(std::slice::from_ref(&prompt), 1, verify)?;
     let mut file = npy_header(prompt.len(), width);
-    let mut steps = caller.tap(0, prompt, block + 1, verify);
+    let mut steps = caller.tap(0, Request { interventions, ..Request::tap(prompt, block + 1) }, verify);
     while let Some(step) = steps.try_next().await? {
         let Step::Output(activations) = step else { continue };
         let append = move |model: &Model| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{AnswerFormat, Chat, ChatMessage, InputError, Model, Sampling};
+use relay_model::{AnswerFormat, Chat, ChatMessage, InputError, Interventions, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -100,6 +100,18 @@ pub fn prompts_cut_to(
     }
     let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
     prompts.into_iter().map(|prompt| prompt.encode_up_to(model, field, add_start, most)).collect()
+}
+
+/// `interventions`, for each of `prompts` and up to `max_tokens` after it.
+pub fn interventions(
+    fields: &mut Fields,
+    model: &Model,
+    prompts: &[Vec<u32>],
+    max_tokens: u32,
+) -> Result<Interventions, ApiError> {
+    let length = prompts.iter().map(Vec::len).min().unwrap_or(0) as u32 + max_tokens.saturating_sub(1);
+    Interventions::read(fields.take("interventions")?.unwrap_or_default(), model.info(), length)
+        .map_err(|error| ApiError::bad_field("interventions", error))
 }
 
 /// `n`, for so many prompts.

@@ -128,8 +128,10 @@ pub async fn generate_with<R: Reply>(
 ) -> Result<Response, ApiError> {
     let (id, is_streamed) = (caller.id, fields.flag("stream")?);
     let ((order, mut reply), ignored) = super::read(&caller, fields, move |fields, served| {
-        let read = R::read(fields, served, id)?;
-        fields.refuse_unread_settings().map(|()| read)
+        let (mut order, reply) = R::read(fields, served, id)?;
+        order.interventions =
+            super::order::interventions(fields, &served.model, &order.prompts, order.max_tokens)?;
+        fields.refuse_unread_settings().map(|()| (order, reply))
     })
     .await?;
     prepare(&mut reply);

@@ -92,6 +92,7 @@ impl Generation {
                 ..Request::new(prompt, self.max_tokens, order.sampling_of(self.choice))
             },
         };
+        let request = Request { interventions: order.interventions.clone(), ..request };
         // The session before this one must give up its place first.
         self.session = None;
         self.session = Some(self.caller.open(self.choice, request, order.grammar.clone(), order.verify)?);

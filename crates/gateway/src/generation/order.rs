@@ -1,6 +1,6 @@
 //! What a caller wants, whichever API it asked by.
 
-use relay_model::{AnswerFormat, Grammar, Sampling, ThoughtBudget};
+use relay_model::{AnswerFormat, Grammar, Interventions, Sampling, ThoughtBudget};
 
 use crate::schema::Schemas;
 
@@ -14,6 +14,7 @@ pub struct Order {
     /// Whether `max_tokens` is lowered to what the swarm's KV caches hold, where it would be refused.
     pub is_cut_to_fit: bool,
     pub sampling: Sampling,
+    pub interventions: Interventions,
     pub ignore_eos: bool,
     pub format: AnswerFormat,
     pub grammar: Option<Grammar>,

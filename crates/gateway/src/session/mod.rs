@@ -128,15 +128,9 @@ impl Caller {
         self.charge.add(each * at_once).map(|()| at_once)
     }
 
-    /// The activations of `prompt` after blocks `0..boundary`, in order.
-    pub fn tap(
-        &self,
-        index: usize,
-        prompt: Vec<u32>,
-        boundary: u16,
-        verify: Option<bool>,
-    ) -> batch::Task<Floats> {
-        let session = self.open(index, Request::tap(prompt, boundary), None, verify);
+    /// The activations that a [tap](Request::tap) asks for, in order.
+    pub fn tap(&self, index: usize, request: Request, verify: Option<bool>) -> batch::Task<Floats> {
+        let session = self.open(index, request, None, verify);
         batch::task(session, async |mut session: Session| {
             loop {
                 match session.next().await? {

@@ -29,8 +29,18 @@ pub(super) struct PrefixCache {
     most_saved_rows: u64,
 }
 
+/// What two sessions must have in common to share KV cache: whose they are, and their interventions.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Scope(u64, Option<[u8; 32]>);
+
+impl From<&Request> for Scope {
+    fn from(request: &Request) -> Scope {
+        Scope(request.cache_scope, request.interventions.fingerprint())
+    }
+}
+
 struct Finished {
-    scope: u64,
+    scope: Scope,
     /// Those that have passed the blocks.
     tokens: Vec<u32>,
     /// Each with the index of its chain.
@@ -59,8 +69,7 @@ pub(super) struct Prefix {
 impl Finished {
     fn may_serve(&self, request: &Request) -> bool {
         let is_confirmed = |it: &Lineage| it.sole.is_empty() || request.trusts_sole_holders;
-        self.scope == request.cache_scope
-            && (!request.verified || self.lineage.as_ref().is_some_and(is_confirmed))
+        !request.verified || self.lineage.as_ref().is_some_and(is_confirmed)
     }
 }
 
@@ -86,7 +95,7 @@ impl PrefixCache {
 
     pub fn insert(
         &mut self,
-        scope: u64,
+        scope: Scope,
         tokens: Vec<u32>,
         replicas: Vec<(usize, Retained)>,
         lineage: Option<Lineage>,
@@ -109,7 +118,9 @@ impl PrefixCache {
         let reusable = &request.prompt[..request.prompt.len() - 1];
         let common =
             |session: &Finished| session.tokens.iter().zip(reusable).take_while(|(a, b)| a == b).count();
-        let in_scope = self.sessions.iter().enumerate().filter(|(_, session)| session.may_serve(request));
+        let scope = Scope::from(request);
+        let in_scope =
+            self.sessions.iter().enumerate().filter(|(_, it)| it.scope == scope && it.may_serve(request));
         let worthwhile =
             in_scope.map(|(index, session)| (common(session), index)).filter(|&(common, index)| {
                 common >= PAGE_POSITIONS as usize || common == self.sessions[index].tokens.len()

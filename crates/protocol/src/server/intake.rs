@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use relay_model::Interventions;
+
 use super::Server;
 use super::admission::{Admission, Applicant};
 use super::downlink::stream_class;
@@ -26,7 +28,7 @@ const IN_USE: f32 = 1.0 / 8.0;
 const UNPAID_ROOM: Duration = Duration::from_secs(8);
 
 impl Server {
-    pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {
+    pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec, changes: Interventions) {
         let id = spec.id;
         if self.table.live.get(&id).is_some_and(|it| it.client == owner.0 && it.is_deserted(now)) {
             self.absentees.on_return(now).into_iter().for_each(|id| self.evict(now, id, Refusal::Backlogged));
@@ -45,7 +47,7 @@ impl Server {
                 self.readmit(now, owner, &spec).map(Some)
             }
             Some(_) => Ok(None),
-            None => self.open(now, owner, &spec).map(|()| Some(spec.demand.into())),
+            None => self.open(now, owner, &spec, changes).map(|()| Some(spec.demand.into())),
         };
         match granted {
             Ok(granted) => self.obey(now, spec, granted),
@@ -147,12 +149,20 @@ impl Server {
     }
 
     /// Creates a replica, from its parent's KV cache if that is still here.
-    fn open(&mut self, now: Time, owner: Owner, spec: &ReplicaSpec) -> Result<(), Refusal> {
+    fn open(
+        &mut self,
+        now: Time,
+        owner: Owner,
+        spec: &ReplicaSpec,
+        changes: Interventions,
+    ) -> Result<(), Refusal> {
         let open = spec.open.ok_or(Refusal::Unknown)?;
         if open.model != self.model.id || !self.span.covers(open.span) {
             return Err(Refusal::NotHeld);
         }
         let parent = self.table.find_parent(now, owner.0, spec.id, &open);
+        let parent =
+            parent.filter(|it| self.table.retained(it.id).is_some_and(|old| old.suits(*it, &changes)));
         // A replica that takes over its parent's room adds little.
         let held = |it: Heritage| if spec.role == Role::Standby { it.received } else { it.computed };
         if parent.is_none_or(|parent| parent.is_kept || 2 * held(parent) <= spec.demand.length) {
@@ -163,6 +173,7 @@ impl Server {
             self.evict(now, surplus, Refusal::Backlogged);
         }
         let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
+        replica.interventions = changes;
         if let Some(parent) = parent {
             let is_kept = self.table.keep_parent(now, parent, open.span);
             while is_kept

@@ -145,7 +145,7 @@ impl Liar {
 
     /// What is sent in place of anybody's message, once there have been so many `tokens`.
     pub fn meddle(&mut self, tokens: usize, mut envelope: Envelope) -> Vec<Envelope> {
-        if let Message::Spec(spec) = &envelope.message {
+        if let Message::Spec(spec) | Message::SteeredSpec { spec, .. } = &envelope.message {
             let span = spec.open.map(|open| open.span).or(self.replicas.get(&spec.id).map(|it| it.1));
             self.replicas.extend(span.map(|span| (spec.id, (envelope.to, span, spec.role))));
         }

@@ -40,6 +40,8 @@ struct World {
     caller_chooses: bool,
     is_patient: bool,
     tap: Option<u16>,
+    /// What else is asked of each session.
+    amend: fn(Request) -> Request,
     /// A second session continues the first, and so starts from its KV cache.
     has_second_turn: bool,
     /// The longest that a token may be held up.
@@ -114,6 +116,7 @@ impl World {
             caller_chooses: rng.random_bool(0.3),
             is_patient: rng.random(),
             tap: rng.random_bool(0.1).then(|| rng.random_range(1..=MODEL_BLOCKS)),
+            amend: |request| request,
             has_second_turn: rng.random_bool(0.3),
             patience: PATIENCE,
             parts_peers: false,
@@ -126,8 +129,11 @@ impl World {
             Some(boundary) => Request::tap(prompt, boundary),
             None => Request { prompt, caller_chooses: self.caller_chooses, ..request(1, self.tokens) },
         };
-        let request =
-            Request { verified: self.verified, trusts_sole_holders: self.trusts_sole_holders, ..request };
+        let request = Request {
+            verified: self.verified,
+            trusts_sole_holders: self.trusts_sole_holders,
+            ..(self.amend)(request)
+        };
         if self.is_patient { request.waiting_up_to(Duration::from_secs(600)) } else { request }
     }
 }
@@ -324,6 +330,11 @@ fn one_liar_changes_nothing_where_only_its_own_blocks_are_sure_to_have_a_second_
 }
 
 #[test]
+fn nor_a_session_that_steers() {
+    all_end_well(|world| World { amend: crate::steering::steered, ..world });
+}
+
+#[test]
 fn one_peer_that_is_always_full_gets_no_request_refused() {
     let lies = vec![(Lie::Refuses(Refusal::Full(Span::new(0, MODEL_BLOCKS))), 0, 1.0)];
     all_end_well(|world| World { lies: lies.clone(), ..world });
@@ -378,6 +389,7 @@ fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
         caller_chooses: true,
         is_patient: true,
         tap: None,
+        amend: |request| request,
         has_second_turn: false,
         patience: PATIENCE,
         parts_peers: false,

@@ -141,6 +141,15 @@ fn both_copies_read_the_route_and_take_over_with_no_replay() {
 }
 
 #[test]
+fn a_change_at_the_tap_is_made_once_by_the_hop_and_once_by_its_copies() {
+    let mut watch = covered(&crate::steering::steered(without_a_ring(200)), Some);
+    watch.run_until(|it| it.tokens == 100);
+    watch.lose(&[WHOLE]);
+    watch.run_until(Watch::is_done);
+    assert_eq!([FRONT, BACK].map(|peer| watch.rows_to(peer)), [PROMPT as usize + 199; 2]);
+}
+
+#[test]
 fn the_next_turn_s_copies_go_on_from_the_rows_that_they_have() {
     let (first, mut ids) = (without_a_ring(100), Vec::new());
     let mut watch = covered(&first, Some);

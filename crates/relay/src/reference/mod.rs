@@ -24,7 +24,7 @@ const READ_AHEAD: usize = 4096;
     "Reads lines like {EXAMPLE} from stdin, and answers each in order with {{\"tokens\":[…],\"digest\":\"…\"}}. \
      The prompt may also be a text, or a list of {{\"role\":…,\"content\":…}}; the answer then adds its ids and \
      the text that follows, with any \"reasoning_content\" and \"tool_calls\" apart.\n\n\
-     A line may have the gateway's fields for sampling, tools and formats, under the names of a chat request. \
+     A line may have the gateway's fields for sampling, tools, formats and interventions, under the names of a chat request. \
      These ask for more:\n  \
      \"logits\":true          the first token's logits\n  \
      \"logprobs\":true        each token's log probability, and with \"echo\":true the prompt's too\n  \

@@ -7,7 +7,7 @@ use relay_model::{
     AnswerFormat, AnswerReader, Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model,
     NotFinite, Pick, PickError, Pooler, Pooling,
 };
-use relay_model::{Reference, Sampler, Sampling, ThoughtBudget};
+use relay_model::{InterventionJson, Interventions, Reference, Sampler, Sampling, ThoughtBudget};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::failure::BadInput;
@@ -52,6 +52,7 @@ struct Line {
     final_norm: Option<bool>,
     #[serde(default)]
     claimed: Vec<u32>,
+    interventions: Option<Vec<InterventionJson>>,
 }
 
 #[derive(Deserialize)]
@@ -69,6 +70,7 @@ pub struct Question {
     sampling: Sampling,
     format: AnswerFormat,
     grammar: Option<Grammar>,
+    interventions: Interventions,
 }
 
 #[derive(Default, Serialize)]
@@ -150,11 +152,14 @@ impl Question {
         let grammar = grammars
             .compile(&chat, &format)
             .map_err(|error| BadInput(format!("`{}`: {error}", error.field)))?;
-        Ok(Question { line, prompt, sampling, format, grammar })
+        let length = prompt.len() as u32 + line.max_tokens.saturating_sub(1);
+        let interventions = Interventions::read(line.interventions.take().unwrap_or_default(), info, length)?;
+        Ok(Question { line, prompt, sampling, format, grammar, interventions })
     }
 
     pub fn answer(self, model: &Model, reference: &Reference) -> anyhow::Result<Answer> {
-        let Question { line, prompt, sampling, format, grammar } = self;
+        let Question { line, prompt, sampling, format, grammar, interventions } = self;
+        let reference = reference.with(interventions);
         let (info, mut logprobs, mut failure) = (model.info(), Vec::new(), None);
         let last_outputs = || reference.try_activations(&prompt, info.blocks);
         if line.echo && line.logprobs {

@@ -454,7 +454,7 @@ impl Pipeline {
     }
 
     fn instruct(&mut self, now: Time, shared: &mut Shared, epoch: u32, instruction: Instruction) {
-        let Instruction { wiring, spec, fed_until } = instruction;
+        let Instruction { wiring, spec, fed_until, interventions } = instruction;
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         // A first hop reads only tokens, which the client checks.
         let new_source =
@@ -463,7 +463,7 @@ impl Pipeline {
             replica.fall_behind(spec.demand.length);
         }
         replica.feeder.set_until(fed_until);
-        replica.send(now, shared, wiring, spec);
+        replica.send(now, shared, wiring, spec, &interventions);
         let reader = replica.peer();
         if let Some(source) = wiring.source.and_then(|epoch| self.replicas.get_mut(epoch)) {
             source.readers.on_granted(reader);

@@ -5,12 +5,13 @@ mod delay;
 mod exchange;
 mod feeder;
 mod readers;
+mod steering;
 mod vouching;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::PAGE_POSITIONS;
+use relay_model::{Interventions, PAGE_POSITIONS};
 
 pub(super) use self::bridge::Bridge;
 pub(super) use self::delay::TOLERATED_SLOWNESS;
@@ -68,6 +69,8 @@ pub(super) struct Replica {
     /// The epoch of the last source that any spec has named.
     last_source: Option<u32>,
     pub exchange: Exchange,
+    /// When the last spec with interventions should have reached its peer.
+    posted: Time,
     pub feeder: Feeder,
     /// Only between two neighbours in the route. A first hop's carries nothing, and has the client send each token at once.
     pub bridge: Option<Bridge>,
@@ -163,6 +166,7 @@ impl Replica {
             vouching: Vouching::Whole,
             last_source: None,
             exchange: Exchange::default(),
+            posted: Time::ZERO,
             feeder: Feeder::new(span.start == 0),
             bridge: None,
             silent_source: None,
@@ -335,7 +339,9 @@ impl Replica {
 
     /// When to send its spec again, if that is unanswered although the peer is not suspected.
     pub fn retry_at(&self, shared: &Shared) -> Option<Time> {
-        self.exchange.unanswered().map(|sent| sent.at + 2 * shared.timeout(sent.at, &self.advert))
+        self.exchange
+            .unanswered()
+            .map(|sent| sent.at.max(self.posted) + 2 * shared.timeout(sent.at, &self.advert))
     }
 
     fn is_overdue(&self, now: Time, shared: &Shared) -> bool {
@@ -353,7 +359,14 @@ impl Replica {
     }
 
     /// Sends a spec, whose serial and parent are filled in here.
-    pub fn send(&mut self, now: Time, shared: &mut Shared, wiring: Wiring, mut spec: ReplicaSpec) {
+    pub fn send(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        wiring: Wiring,
+        mut spec: ReplicaSpec,
+        changes: &Interventions,
+    ) {
         if self.phase == Phase::Cached {
             self.phase = Phase::Opening;
             let (session, length) = (self.id.session.0, spec.demand.length);
@@ -388,7 +401,7 @@ impl Replica {
         let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
         let grace = polled_for.mul_f32(GRACE_SHARE).min(LONGEST_GRACE);
         self.send_revocations(now, shared);
-        shared.ask_patiently(now, &self.advert, Message::Spec(Box::new(spec)), grace);
+        self.post(now, shared, spec, changes, grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }

@@ -353,7 +353,7 @@ impl Session {
         }
         if !retained.is_empty() {
             shared.prefix_cache.insert(
-                self.stream.request.cache_scope,
+                (&self.stream.request).into(),
                 token_ids(&self.stream.tokens, positions),
                 retained,
                 lineage,

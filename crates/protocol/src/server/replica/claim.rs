@@ -99,7 +99,8 @@ impl Replica {
     pub fn saved_rows(&self) -> u32 {
         let items = |it: &Sampler| it.history.tokens.len() + it.sampling.logit_bias.len();
         let sampler_rows = self.spec.sampler.as_ref().map_or(0, items) / SAMPLER_ITEMS_PER_ROW;
-        self.inputs.saved() + self.outputs.saved() + self.tapped_rows() + sampler_rows as u32
+        let spec_rows = sampler_rows as u32 + self.interventions.rows();
+        self.inputs.saved() + self.outputs.saved() + self.tapped_rows() + spec_rows
     }
 
     /// The same once it has caught up.

@@ -7,7 +7,7 @@ mod inputs;
 mod outputs;
 mod streams;
 
-use relay_model::{ModelInfo, PAGE_POSITIONS};
+use relay_model::{Interventions, ModelInfo, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -41,6 +41,7 @@ pub(super) struct Replica {
     pub source_ip: SourceIp,
     pub slot: Slot,
     pub open: Open,
+    pub interventions: Interventions,
     /// The client's latest word.
     pub spec: ReplicaSpec,
     pub lease: Lease,
@@ -97,6 +98,7 @@ impl Replica {
             source_ip: owner.1,
             slot,
             open,
+            interventions: Interventions::default(),
             spec: ReplicaSpec { source: None, ..spec.clone() },
             lease: Lease::new(now),
             promise: Promise::new(spec.demand.into(), 0),
@@ -255,6 +257,7 @@ impl Replica {
             drafts: self.begun.saturating_sub(self.inputs.end().max(start)),
             sampler: self.sampler(start),
             tap: self.tap(),
+            interventions: self.interventions.clone(),
             ..Job::new(self.slot, self.open.span, start, positions, values)
         }
     }
