@@ -13,6 +13,7 @@ use crate::activity::Activity;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
+use crate::generation::ScoreCache;
 use crate::growth::Growth;
 use crate::lanes::Lanes;
 use crate::options::Options;
@@ -33,6 +34,7 @@ pub struct App {
     pub lanes: Lanes,
     pub responses: ResponseStore,
     pub retries: Retries,
+    pub scores: ScoreCache,
     pub surveyor: Surveyor,
     pub directory: Directory,
     pub invitation: Invitation,

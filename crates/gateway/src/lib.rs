@@ -107,6 +107,7 @@ impl Gateway {
             budget: Budget::default(),
             growth: Growth::default(),
             growth_of_streams: Growth::default(),
+            scores: Default::default(),
             retries: Default::default(),
             lanes: Lanes::default(),
             responses: ResponseStore::new(options.responses.clone(), !options.api_keys.is_empty()),

@@ -32,7 +32,7 @@ impl Unverified {
         }
     }
 
-    fn spans(&self) -> Vec<Span> {
+    pub fn spans(&self) -> Vec<Span> {
         let blocks = Vec::from_iter(self.0.lock().expect("no holder panics").iter().copied());
         let runs = blocks.chunk_by(|block, next| block + 1 == *next);
         runs.map(|run| Span::new(run[0], run[run.len() - 1] + 1)).collect()

@@ -63,6 +63,8 @@ pub enum InputError {
     TooManyBiases { most: usize },
     #[error("there is no boundary {boundary}; use 1 to {blocks}")]
     NoSuchBoundary { boundary: u16, blocks: u16 },
+    #[error("these activations cannot be tapped: {advice}")]
+    Tap { advice: &'static str },
     #[error("an intervention cannot be applied: {reason}")]
     Intervention { reason: String },
     #[error("the model cannot follow this conversation: {reason}")]

@@ -144,6 +144,11 @@ pub struct Request {
     /// With a tap at boundary `b`, from 1 to the number of blocks, the session generates nothing. It prefills the
     /// prompt through blocks `0..b`, and delivers their output as [`SessionEvent::Activations`].
     pub tap: Option<u16>,
+    /// If set, a tap at the last boundary delivers only the activations from this position on. It starts from the KV cache of
+    /// earlier sessions up to there, and leaves its own to later ones.
+    pub tap_from: Option<u32>,
+    /// Other sessions are about to start from the same prefix, so it does not use that up.
+    pub shares_prefix: bool,
     /// The driver answers [`Work::Sample`] with tokens of its caller's choice, so no peer may run ahead.
     pub caller_chooses: bool,
     /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
@@ -181,6 +186,8 @@ impl Request {
             ignore_eos: false,
             cache_scope: 0,
             tap: None,
+            tap_from: None,
+            shares_prefix: false,
             caller_chooses: false,
             verified: false,
             trusts_sole_holders: false,
@@ -216,6 +223,14 @@ impl Request {
     pub fn check(&self, model: &ModelInfo) -> Result<(), InputError> {
         if let Some(boundary) = self.tap.filter(|boundary| !(1..=model.blocks).contains(boundary)) {
             return Err(InputError::NoSuchBoundary { boundary, blocks: model.blocks });
+        }
+        if self
+            .tap_from
+            .is_some_and(|from| from as usize >= self.prompt.len() || self.tap != Some(model.blocks))
+        {
+            return Err(InputError::Tap {
+                advice: "`tap_from` must lie in the prompt, and needs the last boundary alone",
+            });
         }
         self.sampling.check(model.vocabulary)?;
         self.interventions.check(model)?;

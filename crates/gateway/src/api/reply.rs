@@ -149,8 +149,9 @@ pub async fn generate_with<R: Reply>(
     let order = Arc::new(order);
     let steps = batch::run(count, at_once, {
         let (caller, order) = (caller.clone(), order.clone());
+        let stems = generation::Stems::of(&order.prompts, order.n);
         move |choice| {
-            let pieces = generation::start(caller.clone(), order.clone(), choice);
+            let pieces = generation::start(caller.clone(), order.clone(), &stems, choice);
             let (pieces, caller, order) =
                 (generation::checked(caller.clone(), order.clone(), pieces), caller.clone(), order.clone());
             // An echoed prompt is one piece, with all its alternatives.

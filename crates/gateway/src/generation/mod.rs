@@ -2,6 +2,8 @@
 
 mod checked;
 mod order;
+mod scores;
+mod stems;
 mod stop;
 mod writer;
 
@@ -12,6 +14,10 @@ use relay_protocol::{Floats, Request};
 
 pub use self::checked::checked;
 pub use self::order::Order;
+pub use self::scores::ScoreCache;
+use self::scores::{Scores, Terms};
+pub use self::stems::Stems;
+use self::stems::{Duty, Stem};
 use self::writer::Writer;
 pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
@@ -19,8 +25,8 @@ use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
 
 /// Starts one of the order's choices. Its last piece has an end.
-pub fn start(caller: Caller, order: Arc<Order>, choice: usize) -> Task<Piece> {
-    batch::task(Generation::new(caller, order, choice), async |mut generation: Generation| {
+pub fn start(caller: Caller, order: Arc<Order>, stems: &Stems, choice: usize) -> Task<Piece> {
+    batch::task(Ok(Generation::new(caller, order, stems, choice)), async |mut generation: Generation| {
         Ok(generation.next().await?.map(|step| (step, generation)))
     })
 }
@@ -31,9 +37,17 @@ struct Generation {
     choice: usize,
     /// The order's, unless it has been cut to fit.
     max_tokens: u32,
-    /// `None` once the choice has ended.
+    /// The prefixes that it shares with other choices and has yet to wait for, longest first.
+    stems: Vec<Stem>,
+    /// Set while the session is a tap that prefills one of them.
+    duty: Option<Duty>,
+    /// Whether one of them has been prefilled.
+    has_stem: bool,
     session: Option<Session>,
-    /// Set while the session is a tap that scores the prompt.
+    has_ended: bool,
+    /// Whether the prompt has yet to be scored.
+    is_unscored: bool,
+    /// Set while the session is a tap that scores the prompt, or a stem of it.
     scoring: Option<Scoring>,
     /// Set if the gateway has to see each token's logits. Otherwise the last peer samples, and the ring runs ahead.
     sampler: Option<Sampler>,
@@ -42,15 +56,13 @@ struct Generation {
     writer: Writer,
 }
 
-#[derive(Default)]
 struct Scoring {
-    /// How many positions' activations have come.
-    positions: usize,
+    scores: Scores,
     last_activation: Vec<f32>,
 }
 
 impl Generation {
-    fn new(caller: Caller, order: Arc<Order>, choice: usize) -> Result<Generation, ApiError> {
+    fn new(caller: Caller, order: Arc<Order>, stems: &Stems, choice: usize) -> Generation {
         let (prompt, sampling) = (order.prompt_of(choice), order.sampling_of(choice));
         let mut writer =
             Writer::new(caller.model().clone(), &order, sampling.seed, caller.unverified.clone());
@@ -66,54 +78,79 @@ impl Generation {
                 Sampler::new(prompt, sampling, order.grammar.clone(), order.logprobs)
                     .within(order.thought_budget.clone())
             });
-        let scoring = order.scores_prompt().then(Scoring::default);
-        let mut generation = Generation {
+        Generation {
             max_tokens: order.max_tokens,
+            stems: stems.of_prompt(choice / order.n),
+            duty: None,
+            has_stem: false,
+            session: None,
+            has_ended: false,
+            is_unscored: order.scores_prompt(),
+            scoring: None,
             caller,
             order,
             choice,
-            session: None,
-            scoring,
             sampler,
             pick: None,
             writer,
-        };
-        generation.open_session()?;
-        Ok(generation)
+        }
     }
 
-    fn open_session(&mut self) -> Result<(), ApiError> {
-        let (order, prompt) = (&self.order, self.order.prompt_of(self.choice).to_vec());
-        let request = match self.scoring {
-            Some(_) => Request::tap(prompt, self.caller.model().info().blocks),
-            None => Request {
+    /// Opens the choice's next session, once other choices have prefilled the stems before it.
+    async fn open_session(&mut self) -> Result<Session, ApiError> {
+        while self.duty.is_none()
+            && let Some(stem) = self.stems.pop()
+        {
+            self.duty = stem.wait().await?;
+            self.has_stem |= self.duty.is_none();
+        }
+        let (order, prompt) = (&self.order, self.order.prompt_of(self.choice));
+        let tokens = prompt[..self.duty.as_ref().map_or(prompt.len(), |duty| duty.positions)].to_vec();
+        self.scoring = self.is_unscored.then(|| {
+            let scores = self.caller.app.scores.recall(Terms::of(&self.caller, order), &tokens);
+            self.caller.unverified.extend(&scores.unverified);
+            Scoring { scores, last_activation: Vec::new() }
+        });
+        let request = if self.scoring.is_some() || self.duty.is_some() {
+            let from = self.scoring.as_ref().map_or(tokens.len() - 1, |it| it.scores.logprobs.len());
+            Request { tap_from: Some(from as u32), ..Request::tap(tokens, self.caller.model().info().blocks) }
+        } else {
+            Request {
                 ignore_eos: order.ignore_eos,
                 caller_chooses: self.sampler.is_some(),
-                ..Request::new(prompt, self.max_tokens, order.sampling_of(self.choice))
-            },
+                ..Request::new(tokens, self.max_tokens, order.sampling_of(self.choice))
+            }
         };
-        let request = Request { interventions: order.interventions.clone(), ..request };
-        // The session before this one must give up its place first.
-        self.session = None;
-        self.session = Some(self.caller.open(self.choice, request, order.grammar.clone(), order.verify)?);
-        Ok(())
+        let request =
+            Request { interventions: order.interventions.clone(), shares_prefix: self.has_stem, ..request };
+        self.caller.open(self.choice, request, order.grammar.clone(), order.verify)
     }
 
     async fn next(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
-        let step = self.advance().await;
-        match (&step, &mut self.session) {
-            (Err(error), Some(session)) => session.count_as(error.code),
-            (Ok(Some(Step::Output(Piece { end: Some(_), .. }))), Some(session)) => {
-                session.count_as("done");
-                self.session = None;
-            }
-            _ => {}
+        if self.has_ended {
+            return Ok(None);
         }
-        step
+        let step = self.advance().await;
+        match &step {
+            Err(error) => {
+                self.session.iter_mut().for_each(|session| session.count_as(error.code));
+                self.duty.take().into_iter().for_each(|duty| duty.end(Err(error.clone())));
+            }
+            Ok(Step::Output(Piece { end: Some(_), .. })) => {
+                self.session.take().into_iter().for_each(|mut session| session.count_as("done"));
+                self.has_ended = true;
+            }
+            Ok(_) => {}
+        }
+        step.map(Some)
     }
 
-    async fn advance(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
-        while let Some(session) = &mut self.session {
+    async fn advance(&mut self) -> Result<Step<Piece>, ApiError> {
+        loop {
+            let Some(session) = &mut self.session else {
+                self.session = Some(self.open_session().await?);
+                continue;
+            };
             let event = match session.next().await {
                 Ok(event) => event,
                 Err(error) => {
@@ -122,7 +159,7 @@ impl Generation {
                 }
             };
             match event {
-                Event::Notice(notice) => return Ok(Some(Step::Notice(notice))),
+                Event::Notice(notice) => return Ok(Step::Notice(notice)),
                 Event::Cached(positions) => self.writer.count_cached(positions),
                 Event::Counted => {}
                 Event::Activations(values) => self.score(values).await?,
@@ -131,16 +168,39 @@ impl Generation {
                     choice.pick(token).expect("a sampler picks from the vocabulary");
                 }
                 Event::Token(token, digest) => {
-                    return Ok(Some(Step::Output(self.writer.write(token, self.pick.take(), digest))));
+                    return Ok(Step::Output(self.writer.write(token, self.pick.take(), digest)));
                 }
-                Event::Done(digest) => match self.scoring.take() {
-                    None => return Ok(Some(Step::Output(self.writer.finish(digest)))),
-                    Some(_) if self.order.max_tokens > 1 => self.open_session()?,
-                    Some(scoring) => return Ok(Some(Step::Output(self.end_scoring(scoring).await?))),
-                },
+                Event::Done(digest) => {
+                    if let Some(piece) = self.end_session(digest).await? {
+                        return Ok(Step::Output(piece));
+                    }
+                    self.session = None;
+                }
             }
         }
-        Ok(None)
+    }
+
+    /// The choice's last piece, unless another session must follow.
+    async fn end_session(&mut self, digest: Digest) -> Result<Option<Piece>, ApiError> {
+        let (prompt, scoring) = (self.order.prompt_of(self.choice), self.scoring.take());
+        if let Some(mut scores) = scoring.as_ref().map(|it| it.scores.clone()) {
+            scores.unverified = self.caller.unverified.spans();
+            self.caller.app.scores.keep(prompt, scores);
+        }
+        self.writer.settle_cached();
+        if let Some(duty) = self.duty.take() {
+            duty.end(Ok(()));
+            self.has_stem = true;
+            return Ok(None);
+        }
+        let Some(Scoring { scores, last_activation }) = scoring else {
+            return Ok(Some(self.writer.finish(digest)));
+        };
+        self.is_unscored = false;
+        for (&token, logprobs) in prompt[1..].iter().zip(scores.logprobs) {
+            self.writer.echo(token, Some(logprobs));
+        }
+        if self.order.max_tokens > 1 { Ok(None) } else { self.end_scoring(last_activation).await.map(Some) }
     }
 
     /// Starts again with a lower limit if that answers `error`, and else passes the error on.
@@ -149,15 +209,15 @@ impl Generation {
         let room =
             error.most_positions.filter(|_| self.order.is_cut_to_fit).map(|most| most.saturating_sub(prompt));
         self.max_tokens = room.filter(|room| (1..self.max_tokens).contains(room)).ok_or(error)?;
-        self.open_session()
+        self.session = None;
+        Ok(())
     }
 
     /// Scores the prompt tokens that follow these activations.
     async fn score(&mut self, activations: Floats) -> Result<(), ApiError> {
-        let scoring = self.scoring.as_mut().expect("only a tap gives activations");
+        let Some(scoring) = &mut self.scoring else { return Ok(()) };
         let width = self.caller.model().info().width;
-        let next = scoring.positions + 1;
-        scoring.positions += activations.len() / width;
+        let next = scoring.scores.logprobs.len() + 1;
         scoring.last_activation = activations[activations.len() - width..].to_vec();
 
         let (order, choice) = (self.order.clone(), self.choice);
@@ -169,16 +229,13 @@ impl Generation {
                 order.logprobs.unwrap_or(0),
             )
         };
-        let scores = self.caller.compute(score).await??;
-        for (&token, logprobs) in self.order.prompt_of(self.choice)[next..].iter().zip(scores) {
-            self.writer.echo(token, Some(logprobs));
-        }
+        scoring.scores.logprobs.extend(self.caller.compute(score).await??);
         Ok(())
     }
 
     /// Ends a choice that wants one token after its scored prompt, or none. Evaluation harnesses ask for one, and the
     /// prompt's last activation gives it without another session.
-    async fn end_scoring(&mut self, Scoring { last_activation, .. }: Scoring) -> Result<Piece, ApiError> {
+    async fn end_scoring(&mut self, last_activation: Vec<f32>) -> Result<Piece, ApiError> {
         let (mut piece, mut digest) = (Piece::default(), Digest::default());
         if self.order.max_tokens == 1 {
             digest.update(&last_activation);

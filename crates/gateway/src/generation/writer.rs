@@ -97,6 +97,7 @@ pub struct Writer {
     /// The characters that the tokens so far have made.
     offset: usize,
     usage: Usage,
+    has_prefilled: bool,
     has_calls: bool,
     is_complete: bool,
 }
@@ -114,6 +115,7 @@ impl Writer {
             echoed: Piece::default(),
             offset: 0,
             usage: Usage::default(),
+            has_prefilled: false,
             has_calls: false,
             is_complete: false,
         }
@@ -124,7 +126,14 @@ impl Writer {
     }
 
     pub fn count_cached(&mut self, tokens: u32) {
-        self.usage.cached = tokens.min(self.usage.prompt);
+        if !self.has_prefilled {
+            self.usage.cached = tokens.min(self.usage.prompt);
+        }
+    }
+
+    /// What its later sessions reuse is the choice's own work, and does not count as cached.
+    pub fn settle_cached(&mut self) {
+        self.has_prefilled = true;
     }
 
     /// Adds a token of the prompt. Stop strings do not apply to it.

@@ -79,6 +79,11 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
+    /// Whether such a request's sessions have a second chain.
+    pub fn verifies(&self, verify: Option<bool>) -> bool {
+        self.client(verify).verifies()
+    }
+
     /// Starts the request's session number `index`. Its drafts keep to `grammar`.
     pub fn open(
         &self,
@@ -121,7 +126,7 @@ impl Caller {
         count: usize,
         verify: Option<bool>,
     ) -> Result<usize, ApiError> {
-        let verified = self.client(verify).verifies();
+        let verified = self.verifies(verify);
         let positions = prompts.iter().map(Vec::len).max().unwrap_or(0);
         let each = positions * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
         let at_once = (TAPS_BYTES / each.max(1)).min(count).clamp(1, batch::MOST_AT_ONCE);

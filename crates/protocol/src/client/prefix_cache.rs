@@ -114,8 +114,7 @@ impl PrefixCache {
 
     /// The replicas to start a request from. A session that its prompt continues is used up, and any other stays.
     pub fn take(&mut self, request: &Request) -> Prefix {
-        // The prompt's last position is always computed, since the first token is picked from its output.
-        let reusable = &request.prompt[..request.prompt.len() - 1];
+        let reusable = &request.prompt[..request.first_output() as usize];
         let common =
             |session: &Finished| session.tokens.iter().zip(reusable).take_while(|(a, b)| a == b).count();
         let scope = Scope::from(request);
@@ -125,10 +124,15 @@ impl PrefixCache {
             in_scope.map(|(index, session)| (common(session), index)).filter(|&(common, index)| {
                 common >= PAGE_POSITIONS as usize || common == self.sessions[index].tokens.len()
             });
-        let Some((common, index)) = worthwhile.max() else { return Prefix::default() };
+        // A peer gives all of a parent's positions or whole pages, so the shared prefix itself is better than a sibling.
+        let rank = |&(common, index): &(usize, usize)| {
+            let is_cut = request.shares_prefix && common < self.sessions[index].tokens.len();
+            (if is_cut { common - common % PAGE_POSITIONS as usize } else { common }, index)
+        };
+        let Some((common, index)) = worthwhile.max_by_key(rank) else { return Prefix::default() };
         let mut session = self.sessions.remove(index).expect("just seen");
         self.tokens -= session.tokens.len();
-        let is_kept = common + (PAGE_POSITIONS as usize) <= session.tokens.len();
+        let is_kept = request.shares_prefix || common + (PAGE_POSITIONS as usize) <= session.tokens.len();
         let child = |(chain, it): &mut (usize, Retained)| {
             let inputs = it.inputs.take_if(|_| !is_kept);
             (

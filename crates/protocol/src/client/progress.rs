@@ -80,7 +80,11 @@ impl Progress<'_> {
 
     /// The first position whose output the user has had nothing of.
     pub fn first_undelivered(&self) -> u32 {
-        if self.request.tap.is_some() { 0 } else { self.length() - u32::from(!self.is_sampling) }
+        if self.request.tap.is_some() {
+            self.request.first_output()
+        } else {
+            self.length() - u32::from(!self.is_sampling)
+        }
     }
 
     /// The length that it asks room for.
@@ -141,6 +145,16 @@ impl WaitReason {
 }
 
 impl Request {
+    /// The first position whose output it needs. Those before may come from an earlier session's KV cache.
+    pub(crate) fn first_output(&self) -> u32 {
+        if self.tap.is_some() { self.tap_from.unwrap_or(0) } else { self.prompt.len() as u32 - 1 }
+    }
+
+    /// Whether it starts from earlier sessions, and is kept for later ones.
+    pub(crate) fn reuses_prefixes(&self) -> bool {
+        self.tap.is_none() || self.tap_from.is_some()
+    }
+
     /// How many positions pass the blocks. The last token is not fed back.
     pub(crate) fn positions(&self) -> u32 {
         self.prompt.len() as u32 + self.max_tokens - 1

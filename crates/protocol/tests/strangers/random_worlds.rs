@@ -335,6 +335,12 @@ fn nor_a_session_that_steers() {
 }
 
 #[test]
+fn nor_a_tap_that_starts_from_another_s_kv_cache() {
+    let amend = |it: Request| Request { tap_from: Some(it.prompt.len().saturating_sub(2) as u32), ..it };
+    all_end_well(|world| World { tap: Some(MODEL_BLOCKS), amend, has_second_turn: true, ..world });
+}
+
+#[test]
 fn one_peer_that_is_always_full_gets_no_request_refused() {
     let lies = vec![(Lie::Refuses(Refusal::Full(Span::new(0, MODEL_BLOCKS))), 0, 1.0)];
     all_end_well(|world| World { lies: lies.clone(), ..world });

@@ -64,9 +64,8 @@ pub(super) struct Session {
 impl Session {
     pub fn new(now: Time, shared: &mut Shared, id: SessionId, request: Request) -> Session {
         let mut verifier = Verifier::new(now, shared, &request);
-        // A tap needs the outputs of every position.
         let prefix =
-            if request.tap.is_none() { shared.prefix_cache.take(&request) } else { Prefix::default() };
+            if request.reuses_prefixes() { shared.prefix_cache.take(&request) } else { Prefix::default() };
         let inherited = prefix.replicas.first().map_or(0, |(.., parent)| parent.positions);
         verifier.adopt(shared, id, prefix);
         Session {
@@ -290,9 +289,7 @@ impl Session {
     /// Has the next token picked from the last block's output. A tap's outputs go to the user as they are.
     fn sample(&mut self, now: Time, shared: &mut Shared, row: Floats) {
         if self.stream.request.tap.is_some() {
-            self.close(now, shared, 0);
-            self.tell(now, shared, SessionEvent::Activations { start: 0, values: row });
-            return self.tell(now, shared, SessionEvent::Done(self.digest));
+            return self.deliver_tap(now, shared, row);
         }
         self.stream.sampling_since = Some(now);
         self.digest.update(&row);
@@ -304,6 +301,19 @@ impl Session {
             history: self.stream.progress(now, shared, self.verifier.lead().forecast).history(),
         };
         shared.outbox.push(now, Output::Work(sample));
+    }
+
+    fn deliver_tap(&mut self, now: Time, shared: &mut Shared, values: Floats) {
+        let (start, length) = (self.stream.request.first_output(), self.stream.length());
+        let reused = self.verifier.reused(length).min(start);
+        if reused > 0 {
+            self.tell(now, shared, SessionEvent::Cached { positions: reused });
+        }
+        self.stream.phase = Phase::Decoding;
+        self.verifier.pipelines().for_each(|pipeline| pipeline.on_tapped());
+        self.close(now, shared, length);
+        self.tell(now, shared, SessionEvent::Activations { start, values });
+        self.tell(now, shared, SessionEvent::Done(self.digest));
     }
 
     fn report_routes(&mut self, now: Time, shared: &mut Shared) {
@@ -333,7 +343,7 @@ impl Session {
         // A turn that is refused will be asked again, and must then still find the turns before it.
         let is_unstarted = self.stream.phase == Phase::Admitting;
         let positions = if is_unstarted { self.inherited } else { positions };
-        let is_reusable = self.stream.request.tap.is_none() && positions > 0;
+        let is_reusable = self.stream.request.reuses_prefixes() && positions > 0;
         let lineage = self.stream.request.verified.then(|| self.verifier.lineage());
         if is_reusable {
             self.verifier.pipelines().for_each(|it| it.commit(now, shared, &self.stream.tokens));

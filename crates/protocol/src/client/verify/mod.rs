@@ -81,9 +81,8 @@ pub(super) struct Verifier {
 impl Verifier {
     pub fn new(now: Time, shared: &mut Shared, request: &Request) -> Verifier {
         let (quorum, model) = (if request.verified { 2 } else { 1 }, &shared.config.model);
-        let (boundary, first) =
-            request.tap.map_or((model.blocks, request.prompt.len() as u32 - 1), |tap| (tap, 0));
-        let outputs = ActivationLog::new(model, boundary, first..request.positions());
+        let boundary = request.tap.unwrap_or(model.blocks);
+        let outputs = ActivationLog::new(model, boundary, request.first_output()..request.positions());
         Verifier {
             quorum,
             known_answers: request.verified.then(|| Box::new(KnownAnswers::new(model.blocks))),
