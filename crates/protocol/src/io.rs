@@ -144,6 +144,8 @@ pub struct Request {
     /// With a tap at boundary `b`, from 1 to the number of blocks, the session generates nothing. It prefills the
     /// prompt through blocks `0..b`, and delivers their output as [`SessionEvent::Activations`].
     pub tap: Option<u16>,
+    /// Boundaries before `tap`, in rising order, whose activations the same pass delivers first.
+    pub earlier_taps: Vec<u16>,
     /// If set, a tap at the last boundary delivers only the activations from this position on. It starts from the KV cache of
     /// earlier sessions up to there, and leaves its own to later ones.
     pub tap_from: Option<u32>,
@@ -186,6 +188,7 @@ impl Request {
             ignore_eos: false,
             cache_scope: 0,
             tap: None,
+            earlier_taps: Vec::new(),
             tap_from: None,
             shares_prefix: false,
             caller_chooses: false,
@@ -232,6 +235,12 @@ impl Request {
                 advice: "`tap_from` must lie in the prompt, and needs the last boundary alone",
             });
         }
+        let taps = [0].into_iter().chain(self.earlier_taps.iter().copied()).chain([self.tap.unwrap_or(0)]);
+        if !self.earlier_taps.is_empty() && (self.tap_from.is_some() || !taps.is_sorted_by(|a, b| a < b)) {
+            return Err(InputError::Tap {
+                advice: "`earlier_taps` must rise from 1 to before `tap`, with no `tap_from`",
+            });
+        }
         self.sampling.check(model.vocabulary)?;
         self.interventions.check(model)?;
         model.check_prompt(&self.prompt, self.max_tokens)
@@ -263,7 +272,7 @@ pub enum SessionEvent {
         /// How many.
         positions: u32,
     },
-    /// In a session with a [`tap`](Request::tap): the next of the prompt's activations, each once and in order.
+    /// In a session with a [`tap`](Request::tap): the next of the prompt's activations, each once and in order, one boundary after another.
     Activations {
         /// The first one's position.
         start: u32,

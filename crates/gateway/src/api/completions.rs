@@ -28,7 +28,7 @@ impl Reply for Completion {
         let is_lifted = order::lifts_limit(fields);
         let (max_tokens, limit_field) = order::limit(fields, own_limit)?;
         let is_cut_to_fit = is_lifted && max_tokens.is_none();
-        let longest = prompts.iter().map(Vec::len).max().unwrap_or(0) as u32;
+        let longest = order::longest(&prompts) as u32;
         let room = served.model.info().context.saturating_sub(longest);
         let max_tokens = max_tokens.unwrap_or(if is_cut_to_fit { room } else { COMPLETION_TOKENS });
         // A chat's way to ask for none.

@@ -61,7 +61,7 @@ pub async fn answer(
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
     let (charge, unverified) = (caller.charge.clone(), caller.unverified.clone());
     charge.add(prompts.len() * width * number_bytes)?;
-    let at_once = caller.charge_taps(&prompts, prompts.len(), verify)?;
+    let at_once = caller.charge_taps(order::longest(&prompts), prompts.len(), verify)?;
 
     let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
     let start = move |index: usize| {

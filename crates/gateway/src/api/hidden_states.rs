@@ -1,11 +1,11 @@
-//! `/v1/hidden_states`: one block's output for every position of a prompt, as a NumPy `.npy` file.
+//! `/v1/hidden_states`: some blocks' outputs for every position of a prompt, as a NumPy `.npy` file.
 //!
 //! A long prompt gives hundreds of megabytes, so the body is binary.
 
 use axum::response::Response;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use relay_model::{Model, NotFinite};
-use relay_protocol::Request;
+use relay_protocol::{Floats, Request};
 
 use super::order::{self, Prompt};
 use super::{Answer, Fields};
@@ -20,9 +20,8 @@ const HARMLESS: [&str; 6] = ["user", "metadata", "seed", "temperature", "top_k",
 pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let model = caller.model().clone();
     let (last_block, width) = (model.info().blocks - 1, model.info().width);
-    let block = fields.within("block", 0..=last_block)?.unwrap_or(last_block);
-    // transformers applies the final norm to the last of its hidden states, and to no other.
-    let final_norm = fields.take("final_norm")?.unwrap_or(block == last_block);
+    let (blocks, mut shape) = read_blocks(&mut fields, last_block)?;
+    let final_norm = fields.take("final_norm")?;
     let verify = fields.take("verify")?;
     // Elsewhere this asks for what is done anyway.
     if fields.peek("normalize").is_some() {
@@ -38,25 +37,68 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
         return Err(ApiError::unsupported(name));
     }
 
-    caller.charge_taps(std::slice::from_ref(&prompt), 1, verify)?;
-    let mut file = npy_header(prompt.len(), width);
-    let mut steps = caller.tap(0, Request { interventions, ..Request::tap(prompt, block + 1) }, verify);
-    while let Some(step) = steps.try_next().await? {
-        let Step::Output(activations) = step else { continue };
-        let append = move |model: &Model| {
-            file.reserve_exact(size_of_val(&activations[..]));
-            for states in activations.chunks(POSITIONS_AT_ONCE * width) {
-                let states = if final_norm { model.final_norm(states) } else { states.to_vec() };
-                NotFinite::check(&states)?;
-                file.extend(little_endian(&states));
-            }
-            Ok::<_, NotFinite>(file)
+    caller.charge_taps(prompt.len() * blocks.len(), 1, verify)?;
+    shape.extend([prompt.len(), width]);
+    let mut file = npy_header(&shape);
+    let (header_bytes, block_bytes) = (file.len(), prompt.len() * width * size_of::<f32>());
+    file.reserve_exact(blocks.len() * block_bytes);
+    let written = |file: &[u8]| (file.len() - header_bytes) / block_bytes;
+    // Peers with little memory give fewer blocks in each pass.
+    let mut at_once = blocks.len();
+    while let Some([earlier @ .., last]) = blocks[written(&file)..].chunks(at_once).next() {
+        let request = Request {
+            earlier_taps: earlier.iter().map(|block| block + 1).collect(),
+            interventions: interventions.clone(),
+            ..Request::tap(prompt.clone(), last + 1)
         };
-        // For a moment the answer is held twice.
-        let _turn = caller.app.lanes.long_answers.acquire().await;
-        file = caller.compute(append).await??;
+        let mut steps = caller.tap(0, request, verify);
+        while let Some(step) = steps.next().await {
+            match step {
+                Ok(Step::Output(activations)) => {
+                    // transformers applies the final norm to the last of its hidden states, and to no other.
+                    let final_norm = final_norm.unwrap_or(blocks[written(&file)] == last_block);
+                    file = append(&caller, file, activations, final_norm).await?;
+                }
+                Ok(Step::Notice(_)) => {}
+                Err(error) if error.most_positions.is_some() && at_once > 1 => at_once = at_once.div_ceil(2),
+                Err(error) => return Err(error),
+            }
+        }
     }
     Ok(ignored.tell(Answer::of_kind("application/octet-stream", file, caller.charge)))
+}
+
+/// The blocks that a request names, and the array's dimension for them, if they were a list.
+fn read_blocks(fields: &mut Fields, last: u16) -> Result<(Vec<u16>, Vec<usize>), ApiError> {
+    match (fields.within("block", 0..=last)?, fields.take::<Vec<u16>>("blocks")?) {
+        (block, None) => Ok((vec![block.unwrap_or(last)], Vec::new())),
+        (Some(_), Some(_)) => Err(ApiError::bad_field("blocks", "give this or `block`, not both")),
+        (None, Some(blocks))
+            if blocks.is_sorted_by(|a, b| a < b) && blocks.last().is_some_and(|&it| it <= last) =>
+        {
+            Ok((blocks.clone(), vec![blocks.len()]))
+        }
+        _ => Err(ApiError::bad_field("blocks", format_args!("give some of 0 to {last}, in rising order"))),
+    }
+}
+
+async fn append(
+    caller: &Caller,
+    mut file: Vec<u8>,
+    activations: Floats,
+    final_norm: bool,
+) -> Result<Vec<u8>, ApiError> {
+    let encode = move |model: &Model| {
+        for states in activations.chunks(POSITIONS_AT_ONCE * model.info().width) {
+            let states = if final_norm { model.final_norm(states) } else { states.to_vec() };
+            NotFinite::check(&states)?;
+            file.extend(little_endian(&states));
+        }
+        Ok::<_, NotFinite>(file)
+    };
+    // For a moment they are held twice.
+    let _turn = caller.app.lanes.long_answers.acquire().await;
+    Ok(caller.compute(encode).await??)
 }
 
 pub fn little_endian(values: &[f32]) -> Vec<u8> {
@@ -64,10 +106,11 @@ pub fn little_endian(values: &[f32]) -> Vec<u8> {
 }
 
 /// Version 1.0 of the format: a magic string, the length of the description, and the description padded with spaces.
-fn npy_header(rows: usize, columns: usize) -> Vec<u8> {
+fn npy_header(shape: &[usize]) -> Vec<u8> {
     // With the 10 bytes before it, the data starts at a multiple of 64, as the format asks.
     const DESCRIPTION_BYTES: usize = 118;
-    let description = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({rows}, {columns}), }}");
+    let shape = Vec::from_iter(shape.iter().map(usize::to_string)).join(", ");
+    let description = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({shape}), }}");
     let padded = format!("{description:<0$}\n", DESCRIPTION_BYTES - 1);
     [&b"\x93NUMPY\x01\x00"[..], &(DESCRIPTION_BYTES as u16).to_le_bytes(), padded.as_bytes()].concat()
 }

@@ -102,6 +102,11 @@ pub fn prompts_cut_to(
     prompts.into_iter().map(|prompt| prompt.encode_up_to(model, field, add_start, most)).collect()
 }
 
+/// How many tokens the longest of `prompts` has.
+pub fn longest(prompts: &[Vec<u32>]) -> usize {
+    prompts.iter().map(Vec::len).max().unwrap_or(0)
+}
+
 /// `interventions`, for each of `prompts` and up to `max_tokens` after it.
 pub fn interventions(
     fields: &mut Fields,

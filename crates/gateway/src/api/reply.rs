@@ -139,7 +139,7 @@ pub async fn generate_with<R: Reply>(
     charge.add(echo_bytes(caller.model(), &order, is_streamed))?;
     let count = order.choices();
     let at_once = match order.scores_prompt() {
-        true => caller.charge_taps(&order.prompts, count, order.verify)?,
+        true => caller.charge_taps(super::order::longest(&order.prompts), count, order.verify)?,
         false => count.min(batch::MOST_AT_ONCE),
     };
     // Each running choice has a copy of the order's grammar.

@@ -341,6 +341,12 @@ fn nor_a_tap_that_starts_from_another_s_kv_cache() {
 }
 
 #[test]
+fn nor_one_that_taps_many_boundaries() {
+    let amend = |request| Request { earlier_taps: vec![1, 2, 3, 5, 7], ..request };
+    all_end_well(|world| World { tap: Some(MODEL_BLOCKS), amend, ..world });
+}
+
+#[test]
 fn one_peer_that_is_always_full_gets_no_request_refused() {
     let lies = vec![(Lie::Refuses(Refusal::Full(Span::new(0, MODEL_BLOCKS))), 0, 1.0)];
     all_end_well(|world| World { lies: lies.clone(), ..world });

@@ -210,8 +210,7 @@ impl Pipeline {
     fn note_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
         let (epoch, length) = (status.id.epoch, progress.length());
         let replica = self.replicas.get(epoch).expect("just seen");
-        let (is_in_route, is_last) =
-            (self.route().iter().any(|hop| hop.epoch == epoch), replica.span.end == self.blocks.end);
+        let is_in_route = self.route().iter().any(|hop| hop.epoch == epoch);
         let source = replica.source().and_then(|epoch| self.replicas.get(epoch));
         let live_source = source.filter(|it| !shared.detector.is_suspect(it.peer()));
         let send_ms = |it: &Replica| match replica.bridge {
@@ -242,9 +241,10 @@ impl Pipeline {
         if let Some(asked) = asked {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
+        let is_awaited = |&end: &u32| is_in_route && self.flow.is_delivered(replica.span.end) && end < length;
         let awaited =
-            (is_in_route && is_last && self.outputs().end() < length).then(|| match progress.request.tap {
-                Some(_) => Awaited::Bulk { received: self.outputs().end() },
+            self.flow.end(replica.span.end).filter(is_awaited).map(|received| match progress.request.tap {
+                Some(_) => Awaited::Bulk { received, streams: 1 + progress.request.earlier_taps.len() },
                 None => Awaited::Step,
             });
         let copied = self.flow.wanted_of(&self.replicas, replica);

@@ -410,7 +410,8 @@ impl Pipeline {
 
     fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         self.standbys.on_planned(false);
-        if shared.config.strategy.standbys {
+        // With several taps the client has most hops' inputs itself.
+        if shared.config.strategy.standbys && progress.request.earlier_taps.is_empty() {
             let (wanted, is_lacking) = standbys::wanted(now, shared, progress, self.context());
             self.standbys.on_planned(is_lacking);
             self.replicas.set_standbys(now, shared, progress, wanted);

@@ -106,8 +106,8 @@ pub(super) enum Purpose {
 pub(super) enum Awaited {
     /// The output that the next token is picked from.
     Step,
-    /// A tap's outputs, of which it has `received` so many.
-    Bulk { received: u32 },
+    /// A tap's outputs, of which it has `received` so many. The session's `streams` share the downlink.
+    Bulk { received: u32, streams: usize },
 }
 
 impl Link for Replica {
@@ -505,8 +505,13 @@ impl Replica {
             available: available.max(self.owed_until.min(most)),
             expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
         };
-        if let Some(Awaited::Bulk { received }) = awaited {
-            self.delays.on_outputs(now, received, done, shared.row_receive_ms(&self.advert, length));
+        if let Some(Awaited::Bulk { received, streams }) = awaited {
+            self.delays.on_outputs(
+                now,
+                received,
+                done,
+                streams as f32 * shared.row_receive_ms(&self.advert, length),
+            );
         }
         let waits_for_client =
             status.received < self.feeder.until() || self.bridge.as_ref().is_some_and(Bridge::has_backlog);

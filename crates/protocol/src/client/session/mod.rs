@@ -26,7 +26,7 @@ use super::prefix_cache::Prefix;
 use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
-use super::verify::Verifier;
+use super::verify::{ByBoundary, Verifier};
 use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE};
 use crate::random::Mechanism;
 use crate::time::to_ms;
@@ -287,10 +287,11 @@ impl Session {
     }
 
     /// Has the next token picked from the last block's output. A tap's outputs go to the user as they are.
-    fn sample(&mut self, now: Time, shared: &mut Shared, row: Floats) {
+    fn sample(&mut self, now: Time, shared: &mut Shared, mut rows: ByBoundary<Floats>) {
         if self.stream.request.tap.is_some() {
-            return self.deliver_tap(now, shared, row);
+            return self.deliver_tap(now, shared, rows);
         }
+        let row = rows.remove(0);
         self.stream.sampling_since = Some(now);
         self.digest.update(&row);
         let sample = Work::Sample {
@@ -303,7 +304,7 @@ impl Session {
         shared.outbox.push(now, Output::Work(sample));
     }
 
-    fn deliver_tap(&mut self, now: Time, shared: &mut Shared, values: Floats) {
+    fn deliver_tap(&mut self, now: Time, shared: &mut Shared, rows: ByBoundary<Floats>) {
         let (start, length) = (self.stream.request.first_output(), self.stream.length());
         let reused = self.verifier.reused(length).min(start);
         if reused > 0 {
@@ -312,7 +313,8 @@ impl Session {
         self.stream.phase = Phase::Decoding;
         self.verifier.pipelines().for_each(|pipeline| pipeline.on_tapped());
         self.close(now, shared, length);
-        self.tell(now, shared, SessionEvent::Activations { start, values });
+        rows.into_iter()
+            .for_each(|values| self.tell(now, shared, SessionEvent::Activations { start, values }));
         self.tell(now, shared, SessionEvent::Done(self.digest));
     }
 

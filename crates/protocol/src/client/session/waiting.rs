@@ -327,6 +327,11 @@ impl Session {
     /// Refuses a request that no holder of some block could ever fit. One that asks for the model's whole context has named
     /// no limit, and is given the swarm's.
     fn fit_to_swarm(&mut self, shared: &Shared) -> Option<GenerateError> {
+        if let Some(error) =
+            self.stream.request.fit_taps(shared, self.stream.chains, &self.verifier.shared_blocks())
+        {
+            return Some(error);
+        }
         let blocks = Span::new(0, self.stream.request.tap.unwrap_or(shared.config.model.blocks));
         let (positions, prompt) = (self.stream.request.positions(), self.stream.request.prompt.len() as u32);
         let shared_room = self.verifier.shared_room(shared).filter(|&(most, _)| most < positions);

@@ -28,6 +28,7 @@ pub(super) use self::census::Census;
 use self::doubts::Doubts;
 use self::known_answers::KnownAnswers;
 use self::second_opinion::SecondOpinion;
+pub(super) use self::side::ByBoundary;
 use self::side::Side;
 use super::pipeline::Pipeline;
 use super::progress::{CatchUp, Progress, WaitReason};
@@ -325,8 +326,14 @@ impl Verifier {
     }
 
     /// The next outputs for the user, if enough pipelines have the same. The others have then had their say.
-    pub fn take_agreed(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Option<Floats> {
-        let rows = Floats::from_slice(self.agreed(progress).filter(|_| !self.awaits_census)?);
+    pub fn take_agreed(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Option<ByBoundary<Floats>> {
+        let rows = self.agreed(progress).filter(|_| !self.awaits_census)?;
+        let rows = ByBoundary::from_iter(rows.into_iter().map(Floats::from_slice));
         while let Some(index) = self.sides.iter().position(|side| !side.backs(progress, &rows)) {
             // The third takes the loser's place, so that the winner keeps its side.
             let mut loser = self.sides.swap_remove(index);
@@ -378,10 +385,12 @@ impl Verifier {
         std::mem::take(&mut self.events)
     }
 
-    fn agreed(&self, progress: &Progress<'_>) -> Option<&[f32]> {
-        let backers = |rows: &[f32]| self.sides.iter().filter(|side| side.backs(progress, rows)).count();
+    fn agreed(&self, progress: &Progress<'_>) -> Option<ByBoundary<&[f32]>> {
+        // A tap's rows take long to compare, and one chain may have all of them long before the other.
+        self.sides.iter().filter_map(|side| side.vote(progress)).nth(self.quorum - 1)?;
+        let backers = |rows: &[&[f32]]| self.sides.iter().filter(|side| side.backs(progress, rows)).count();
         let mut votes = self.sides.iter().filter_map(|side| side.vote(progress));
-        votes.find(|rows| backers(rows) >= self.quorum && NotFinite::check(rows).is_ok())
+        votes.find(|rows| backers(rows) >= self.quorum && rows.iter().all(|it| NotFinite::check(it).is_ok()))
     }
 
     /// Whether this is an ordinary session whose delivered tokens are in question.

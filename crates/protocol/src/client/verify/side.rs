@@ -2,12 +2,16 @@
 
 use relay_model::NotFinite;
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use crate::client::pipeline::{Dispute, Pipeline};
 use crate::client::progress::Progress;
 use crate::client::replica::Replica;
 use crate::client::sole_holders::SoleHolders;
 use crate::{NodeId, Span};
+
+/// The rows of each boundary that the user waits for. Only a tap has more than one.
+pub(in crate::client) type ByBoundary<T> = SmallVec<[T; 1]>;
 
 pub(super) struct Side {
     pub pipeline: Pipeline,
@@ -25,20 +29,21 @@ impl Side {
     }
 
     /// The outputs that it would have the user given next.
-    pub fn vote(&self, progress: &Progress<'_>) -> Option<&[f32]> {
-        let (outputs, first) = (self.pipeline.outputs(), progress.first_undelivered());
+    pub fn vote(&self, progress: &Progress<'_>) -> Option<ByBoundary<&[f32]>> {
+        let (logs, first) = (self.pipeline.delivered_logs(), progress.first_undelivered());
         (self.pipeline.dispute.is_none() && self.pipeline.has_output(progress.length()))
-            .then(|| outputs.values(first, progress.length() - first))
+            .then(|| logs.map(|log| log.values(first, progress.length() - first)).collect())
     }
 
-    pub fn backs(&self, progress: &Progress<'_>, rows: &[f32]) -> bool {
+    pub fn backs(&self, progress: &Progress<'_>, rows: &[impl AsRef<[f32]>]) -> bool {
         let bits = bytemuck::cast_slice::<f32, u32>;
-        self.vote(progress).is_some_and(|own| bits(own) == bits(rows))
+        self.vote(progress)
+            .is_some_and(|own| own.into_iter().map(bits).eq(rows.iter().map(|it| bits(it.as_ref()))))
     }
 
     pub fn gives_nan(&self, progress: &Progress<'_>) -> bool {
         matches!(self.pipeline.dispute, Some(Dispute::ReplayedNan(_)))
-            || self.vote(progress).is_some_and(|rows| NotFinite::check(rows).is_err())
+            || self.vote(progress).is_some_and(|rows| rows.iter().any(|it| NotFinite::check(it).is_err()))
     }
 
     pub fn all_peers(&self) -> impl Iterator<Item = NodeId> {
