@@ -174,7 +174,7 @@ impl Client {
         let request = if self.verify == Some(true) { request.verifying(Verify::Always) } else { request };
         let _ = self.commands.send(Command::Ask {
             ticket,
-            request,
+            request: Box::new(request),
             grammar,
             follows_default,
             waited,
@@ -250,8 +250,8 @@ impl Task {
     fn execute(&mut self, command: Command) {
         let now = self.node.now();
         match command {
-            Command::Ask { ticket, mut request, grammar, follows_default, waited, events } => {
-                let mut provisional = None;
+            Command::Ask { ticket, request, grammar, follows_default, waited, events } => {
+                let (mut request, mut provisional) = (*request, None);
                 if follows_default && self.is_public() {
                     request = request.verifying(Verify::WherePossible);
                 } else if follows_default {

@@ -116,7 +116,7 @@ pub(crate) type Ticket = u64;
 pub(crate) enum Command {
     Ask {
         ticket: Ticket,
-        request: Request,
+        request: Box<Request>,
         /// What its drafts must keep to.
         grammar: Option<Box<Grammar>>,
         /// Nobody has said whether to verify it.

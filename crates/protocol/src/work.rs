@@ -108,7 +108,9 @@ pub struct Job {
     pub tokens: SmallVec<[u32; 4]>,
     /// A boundary inside `span` whose rows are wanted too.
     pub tap: Option<u16>,
-    /// Those rows, once it has reached them.
+    /// Or several, in rising order.
+    pub recorded: Vec<u16>,
+    /// The rows of each that it has reached, as `[boundaries][positions][width]`.
     pub tapped: Floats,
     /// What the session changes in the outputs of these blocks.
     pub interventions: Interventions,
@@ -129,6 +131,7 @@ impl Job {
             sampler: None,
             tokens: SmallVec::new(),
             tap: None,
+            recorded: Vec::new(),
             tapped: Floats::new(),
             interventions: Interventions::default(),
         }
@@ -209,7 +212,12 @@ impl Job {
 
     /// The next boundary in this batch at which the worker must keep its rows, or change them.
     fn next_hook(&self) -> Option<u16> {
-        let hooks = self.interventions.iter().map(|it| it.block + 1).chain(self.tap);
+        let hooks = self
+            .interventions
+            .iter()
+            .map(|it| it.block + 1)
+            .chain(self.tap)
+            .chain(self.recorded.iter().copied());
         hooks.filter(|&hook| self.reached < hook && hook <= self.pass.end).min()
     }
 }
@@ -382,8 +390,8 @@ impl Worker {
         self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
         for (job, _) in &mut moving {
             job.interventions.apply(self.model.info(), job.reached - 1, job.start, &mut job.values);
-            if job.tap == Some(job.reached) {
-                job.tapped = job.values.clone();
+            if job.tap == Some(job.reached) || job.recorded.contains(&job.reached) {
+                job.tapped.extend_from_slice(&job.values);
             }
         }
         let sampled = moving

@@ -1,12 +1,30 @@
 //! A request for the activations of several boundaries, which takes one pass.
 //!
-//! Its chain is cut at each of them, even within one peer, and the client saves all its hops' outputs. So they are checked, repaired
-//! and verified as any outputs are, and peers know nothing of it.
+//! Each hop records the boundaries that follow its own blocks, and sends them straight to the client.
 
 use crate::client::shared::Shared;
-use crate::{GenerateError, Request, Span};
+use crate::{Advert, GenerateError, Hooks, Request, Span};
 
 impl Request {
+    /// What a replica of `span` must do between its blocks.
+    pub(super) fn hooks(&self, span: Span) -> Hooks {
+        Hooks {
+            interventions: self.interventions.within(span.blocks()),
+            recorded: self.recorded(span).collect(),
+        }
+    }
+
+    /// How long a hop's recording takes on its way to the client.
+    pub(super) fn recording_ms(&self, shared: &Shared, advert: &Advert, span: Span) -> f32 {
+        self.recorded(span)
+            .map(|_| self.positions() as f32 * shared.row_receive_ms(advert, self.positions()))
+            .sum()
+    }
+
+    fn recorded(&self, span: Span) -> impl Iterator<Item = u16> {
+        self.earlier_taps.iter().copied().filter(move |boundary| span.contains(boundary - 1))
+    }
+
     /// Refuses a request whose `chains` could all be found, but not with memory for its rows. Those may take half of what a peer has.
     pub(super) fn fit_taps(
         &self,
@@ -15,9 +33,7 @@ impl Request {
         shared_blocks: &[Span],
     ) -> Option<GenerateError> {
         let blocks = Span::new(0, self.tap.filter(|_| !self.earlier_taps.is_empty())?);
-        let needed = |span: Span| {
-            self.positions().saturating_mul(cut(span.intersect(blocks), &self.earlier_taps).count() as u32)
-        };
+        let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).count() as u32);
         let membership = shared.discovery.membership();
         let fits = |peer| membership.advert(peer).is_some_and(|it| needed(it.span) <= it.cache_positions);
         shared.most_room(blocks, chains as usize, shared_blocks, |_| true)?;
@@ -31,10 +47,4 @@ impl Request {
             blocks: small.span,
         })
     }
-}
-
-/// The parts of `span` between `boundaries`, which are in rising order.
-pub(super) fn cut(span: Span, boundaries: &[u16]) -> impl Iterator<Item = Span> {
-    let inner = boundaries.iter().copied().filter(move |&it| span.start < it && it < span.end);
-    inner.chain([span.end]).scan(span.start, |start, end| Some(Span::new(std::mem::replace(start, end), end)))
 }

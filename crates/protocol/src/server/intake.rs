@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use relay_model::Interventions;
-
 use super::Server;
 use super::admission::{Admission, Applicant};
 use super::downlink::stream_class;
@@ -17,8 +15,8 @@ use crate::limits::SHORT_PREFILL;
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::{
-    Class, Demand, Load, Message, NodeId, Output, Refusal, ReplicaId, ReplicaSpec, Role, SourceIp, Span,
-    Starving, Time,
+    Class, Demand, Hooks, Load, Message, NodeId, Output, Refusal, ReplicaId, ReplicaSpec, Role, SourceIp,
+    Span, Starving, Time,
 };
 
 /// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
@@ -28,7 +26,7 @@ const IN_USE: f32 = 1.0 / 8.0;
 const UNPAID_ROOM: Duration = Duration::from_secs(8);
 
 impl Server {
-    pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec, changes: Interventions) {
+    pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec, hooks: Hooks) {
         let id = spec.id;
         if self.table.live.get(&id).is_some_and(|it| it.client == owner.0 && it.is_deserted(now)) {
             self.absentees.on_return(now).into_iter().for_each(|id| self.evict(now, id, Refusal::Backlogged));
@@ -47,7 +45,7 @@ impl Server {
                 self.readmit(now, owner, &spec).map(Some)
             }
             Some(_) => Ok(None),
-            None => self.open(now, owner, &spec, changes).map(|()| Some(spec.demand.into())),
+            None => self.open(now, owner, &spec, hooks).map(|()| Some(spec.demand.into())),
         };
         match granted {
             Ok(granted) => self.obey(now, spec, granted),
@@ -149,20 +147,16 @@ impl Server {
     }
 
     /// Creates a replica, from its parent's KV cache if that is still here.
-    fn open(
-        &mut self,
-        now: Time,
-        owner: Owner,
-        spec: &ReplicaSpec,
-        changes: Interventions,
-    ) -> Result<(), Refusal> {
+    fn open(&mut self, now: Time, owner: Owner, spec: &ReplicaSpec, hooks: Hooks) -> Result<(), Refusal> {
         let open = spec.open.ok_or(Refusal::Unknown)?;
         if open.model != self.model.id || !self.span.covers(open.span) {
             return Err(Refusal::NotHeld);
         }
+        if !hooks.recorded.is_empty() && !self.has_room_to_record(&hooks, open.limit) {
+            return Err(Refusal::Backlogged);
+        }
         let parent = self.table.find_parent(now, owner.0, spec.id, &open);
-        let parent =
-            parent.filter(|it| self.table.retained(it.id).is_some_and(|old| old.suits(*it, &changes)));
+        let parent = parent.filter(|it| self.table.retained(it.id).is_some_and(|old| old.suits(*it, &hooks)));
         // A replica that takes over its parent's room adds little.
         let held = |it: Heritage| if spec.role == Role::Standby { it.received } else { it.computed };
         if parent.is_none_or(|parent| parent.is_kept || 2 * held(parent) <= spec.demand.length) {
@@ -173,7 +167,7 @@ impl Server {
             self.evict(now, surplus, Refusal::Backlogged);
         }
         let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
-        replica.interventions = changes;
+        replica.hook(&self.model, hooks);
         if let Some(parent) = parent {
             let is_kept = self.table.keep_parent(now, parent, open.span);
             while is_kept
@@ -193,6 +187,16 @@ impl Server {
             self.warm_copies();
         }
         Ok(())
+    }
+
+    /// Recordings may together take half of the memory for rows. Were they all let in, each might be given up before its end.
+    fn has_room_to_record(&self, hooks: &Hooks, limit: u32) -> bool {
+        let others =
+            self.table.live.values().filter(|it| it.lease.is_live()).map(|it| (&it.hooks, it.open.limit));
+        let rows = others
+            .chain([(hooks, limit)])
+            .map(|(hooks, limit)| hooks.recorded.len() as u64 * u64::from(limit));
+        rows.sum::<u64>() <= self.table.store().most_rows() / 2
     }
 
     fn admit(

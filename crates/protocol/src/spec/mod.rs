@@ -3,12 +3,14 @@
 //! A *replica* is one peer's KV cache for one span of one session. It reads the activation log at its first boundary
 //! and writes the log at its last.
 
+mod hooks;
 mod room;
 mod streams;
 
 use relay_model::{History, ModelInfo, Sampling};
 use serde::{Deserialize, Serialize};
 
+pub use self::hooks::{Hooks, RECORDING};
 pub(crate) use self::room::{COPIES_FILL, GROWTH_POSITIONS, MOST_BUSY, STANDBYS_FILL};
 pub use self::room::{Demand, Load, Refusal, Starving};
 pub use self::streams::{Source, Subscribe, Subscription};

@@ -145,9 +145,13 @@ impl Liar {
 
     /// What is sent in place of anybody's message, once there have been so many `tokens`.
     pub fn meddle(&mut self, tokens: usize, mut envelope: Envelope) -> Vec<Envelope> {
-        if let Message::Spec(spec) | Message::SteeredSpec { spec, .. } = &envelope.message {
+        let records =
+            matches!(&envelope.message, Message::HookedSpec { hooks, .. } if !hooks.recorded.is_empty());
+        if let Message::Spec(spec) | Message::HookedSpec { spec, .. } = &envelope.message {
             let span = spec.open.map(|open| open.span).or(self.replicas.get(&spec.id).map(|it| it.1));
-            self.replicas.extend(span.map(|span| (spec.id, (envelope.to, span, spec.role))));
+            for id in [spec.id, spec.id.of_recording()].into_iter().take(1 + usize::from(records)) {
+                self.replicas.extend(span.map(|span| (id, (envelope.to, span, spec.role))));
+            }
         }
         if envelope.from != LIAR {
             return vec![envelope];

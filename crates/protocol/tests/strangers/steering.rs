@@ -13,7 +13,7 @@ fn change(block: u16, positions: Positions, value: f32) -> Intervention {
 
 /// The same request with a change after every block, so that one lies wherever a chain is cut or tapped.
 pub fn steered(request: Request) -> Request {
-    let added = (0..MODEL.info().blocks).map(|block| change(block, Positions::From(block.into()), 0.25));
+    let added = (0..MODEL.info().blocks).map(|block| change(block, Positions::From(block.into()), -0.25));
     let patched = change(2, Positions::At(vec![0, 5, 73, 410]), -0.5);
     Request { interventions: Vec::from_iter(added.chain([patched])).into(), ..request }
 }
@@ -22,7 +22,9 @@ impl Bench {
     /// How many positions a replica with these changes starts from, if it is granted.
     fn steer(&mut self, spec: &ReplicaSpec, changes: &[Intervention]) -> Option<u32> {
         let (spec, interventions) = (Box::new(spec.clone()), Interventions::from(changes.to_vec()));
-        match &self.say(CLIENT, Message::SteeredSpec { spec, interventions })[..] {
+        match &self
+            .say(CLIENT, Message::HookedSpec { spec, hooks: Hooks { interventions, recorded: vec![] } })[..]
+        {
             [(CLIENT, Message::Status(status))] => Some(status.computed),
             [(CLIENT, Message::Refused { .. })] => None,
             other => panic!("{other:?}"),

@@ -27,10 +27,15 @@ impl Pipeline {
         message: &Message,
     ) {
         let Some(id) = message.replica() else { return };
-        if self.replicas.get(id.epoch).is_none_or(|replica| replica.id != id || replica.peer() != from) {
-            return;
-        }
+        let Some(replica) = self.replicas.get_mut(id.epoch).filter(|it| it.peer() == from) else { return };
         match message {
+            Message::Outputs { serial, rows, .. } | Message::Inputs { serial, rows, .. }
+                if id == replica.id.of_recording()
+                    && replica.on_recorded(*serial, rows, shared.config.model.width) =>
+            {
+                self.reconcile_at = now;
+            }
+            _ if id != replica.id => {}
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
                 if self.carry(now, shared, progress, id.epoch, *serial, rows) {
                     return;
@@ -180,6 +185,10 @@ impl Pipeline {
         if replica.is_retraction(status) {
             return;
         }
+        if replica.unfinished_recording().is_some() && !status.has_tap {
+            replica.close(now, shared, false);
+            return self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
+        }
         let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
         if replica.tap.is_some() && !status.has_tap {
@@ -210,7 +219,8 @@ impl Pipeline {
     fn note_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
         let (epoch, length) = (status.id.epoch, progress.length());
         let replica = self.replicas.get(epoch).expect("just seen");
-        let is_in_route = self.route().iter().any(|hop| hop.epoch == epoch);
+        let (is_in_route, is_last) =
+            (self.route().iter().any(|hop| hop.epoch == epoch), replica.span.end == self.blocks.end);
         let source = replica.source().and_then(|epoch| self.replicas.get(epoch));
         let live_source = source.filter(|it| !shared.detector.is_suspect(it.peer()));
         let send_ms = |it: &Replica| match replica.bridge {
@@ -241,12 +251,17 @@ impl Pipeline {
         if let Some(asked) = asked {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
-        let is_awaited = |&end: &u32| is_in_route && self.flow.is_delivered(replica.span.end) && end < length;
-        let awaited =
-            self.flow.end(replica.span.end).filter(is_awaited).map(|received| match progress.request.tap {
+        let ends = replica
+            .unfinished_recording()
+            .map(|it| it.positions())
+            .into_iter()
+            .chain(is_last.then(|| self.outputs().end()));
+        let awaited = ends.min().filter(|&end| is_in_route && end < length).map(|received| {
+            match progress.request.tap {
                 Some(_) => Awaited::Bulk { received, streams: 1 + progress.request.earlier_taps.len() },
                 None => Awaited::Step,
-            });
+            }
+        });
         let copied = self.flow.wanted_of(&self.replicas, replica);
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         replica.on_status(now, shared, status, length, upstream, awaited);

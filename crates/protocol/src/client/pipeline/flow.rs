@@ -21,8 +21,8 @@ pub(super) struct Flow {
     /// The rows there, which tokens are picked from.
     outputs: ActivationLog,
     saved: SavedInputs,
-    /// The saved boundaries that the user wants too.
-    earlier_taps: Vec<u16>,
+    /// How many earlier boundaries the route's hops record.
+    recorded: usize,
     ring: Ring,
     /// The route has changed, and its hops may hold rows for undelivered tokens from one that has left.
     may_hold_old_rows: bool,
@@ -46,7 +46,7 @@ impl Flow {
             last_boundary,
             outputs,
             saved: SavedInputs::default(),
-            earlier_taps: request.earlier_taps.clone(),
+            recorded: request.earlier_taps.len(),
             ring,
             may_hold_old_rows: false,
         }
@@ -67,23 +67,7 @@ impl Flow {
 
     /// The first of a replica's outputs that the client lacks, if it takes them for a bridge or a log.
     pub fn wanted_of(&self, replicas: &Replicas, replica: &Replica) -> Option<u32> {
-        let (carried, saved) =
-            (replicas.bridge_from(replica.id.epoch).map(Bridge::end), self.end(replica.span.end));
-        if self.is_delivered(replica.span.end) {
-            carried.into_iter().chain(saved).min()
-        } else {
-            carried.or(saved)
-        }
-    }
-
-    /// Whether the user waits for the rows of a boundary.
-    pub fn is_delivered(&self, boundary: u16) -> bool {
-        boundary == self.last_boundary || self.earlier_taps.contains(&boundary)
-    }
-
-    /// The logs of those boundaries, in order, as far as they have been begun.
-    pub fn delivered_logs(&self) -> impl Iterator<Item = &ActivationLog> {
-        self.earlier_taps.iter().filter_map(|&it| self.saved.get(it)).chain([&self.outputs])
+        replicas.bridge_from(replica.id.epoch).map(Bridge::end).or_else(|| self.end(replica.span.end))
     }
 
     pub fn may_hold_old_rows(&self) -> bool {
@@ -141,7 +125,8 @@ impl Flow {
     /// Whether it has the last output of a session that is `length` long, and no peer outside the route can have made that.
     pub fn has_output(&self, replicas: &Replicas, length: u32) -> bool {
         self.outputs.end() >= length
-            && self.earlier_taps.iter().all(|&it| self.saved.end(it) >= Some(length))
+            && (self.recorded == 0
+                || replicas.hops().flatten().flat_map(Replica::recorded).count() == self.recorded)
             && (!self.may_hold_old_rows || replicas.is_vouched_for(length - 1))
     }
 

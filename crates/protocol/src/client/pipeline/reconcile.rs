@@ -22,7 +22,7 @@ use crate::limits::{
 };
 use crate::random::Mechanism;
 use crate::time::{from_ms, to_ms};
-use crate::{Class, Refusal, Span, Time};
+use crate::{Class, Refusal, Request, Span, Time};
 
 /// A session looks for a better chain and better standbys about this often.
 const REVIEW: Duration = Duration::from_secs(12);
@@ -410,7 +410,7 @@ impl Pipeline {
 
     fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         self.standbys.on_planned(false);
-        // With several taps the client has most hops' inputs itself.
+        // A standby would send the client its recording too.
         if shared.config.strategy.standbys && progress.request.earlier_taps.is_empty() {
             let (wanted, is_lacking) = standbys::wanted(now, shared, progress, self.context());
             self.standbys.on_planned(is_lacking);
@@ -446,7 +446,7 @@ impl Pipeline {
                 wirer.instruction(now, shared, progress, self.replicas.get(epoch).expect("just seen"))
             {
                 self.replicas.get(epoch).expect("just seen").commit(now, shared, progress.tokens);
-                self.instruct(now, shared, epoch, instruction);
+                self.instruct(now, shared, progress.request, epoch, instruction);
             }
             retry =
                 retry.into_iter().chain(self.replicas.get(epoch).and_then(|it| it.retry_at(shared))).min();
@@ -454,8 +454,15 @@ impl Pipeline {
         retry
     }
 
-    fn instruct(&mut self, now: Time, shared: &mut Shared, epoch: u32, instruction: Instruction) {
-        let Instruction { wiring, spec, fed_until, interventions } = instruction;
+    fn instruct(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        request: &Request,
+        epoch: u32,
+        instruction: Instruction,
+    ) {
+        let Instruction { wiring, spec, fed_until } = instruction;
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         // A first hop reads only tokens, which the client checks.
         let new_source =
@@ -464,7 +471,7 @@ impl Pipeline {
             replica.fall_behind(spec.demand.length);
         }
         replica.feeder.set_until(fed_until);
-        replica.send(now, shared, wiring, spec, &interventions);
+        replica.send(now, shared, wiring, spec, request);
         let reader = replica.peer();
         if let Some(source) = wiring.source.and_then(|epoch| self.replicas.get_mut(epoch)) {
             source.readers.on_granted(reader);

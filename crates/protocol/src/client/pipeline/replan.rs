@@ -205,7 +205,9 @@ impl Search<'_> {
             );
             let idle_ms = planner.idle_token_ms(&best);
             let (prefill_ms, compute_ms) = (catch_up_ms + idle_ms, planner.compute_ms(&best) + idle_ms);
-            Change { class, catch_up_ms, prefill_ms, compute_ms }
+            let recordings =
+                hops.iter().map(|hop| progress.request.recording_ms(shared, &hop.advert, hop.span));
+            Change { class, catch_up_ms, prefill_ms: prefill_ms.max(recordings.sum()), compute_ms }
         });
         Decision::Aim(Plan {
             hops,

@@ -75,7 +75,6 @@ impl SavedInputs {
         copied.sort_by_key(|boundary| !self.0.contains_key(boundary));
         copied.truncate(if progress.request.tap.is_some() { 0 } else { by_link.min(by_memory) });
         copied.extend(hops.clone().filter(is_bridged).map(|hop| hop.span.start));
-        copied.extend(&progress.request.earlier_taps);
 
         let is_replayed = |boundary: u16| {
             let mut readers =

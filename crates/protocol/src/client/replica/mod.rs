@@ -4,14 +4,14 @@ mod bridge;
 mod delay;
 mod exchange;
 mod feeder;
+mod hooks;
 mod readers;
-mod steering;
 mod vouching;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Interventions, PAGE_POSITIONS};
+use relay_model::PAGE_POSITIONS;
 
 pub(super) use self::bridge::Bridge;
 pub(super) use self::delay::TOLERATED_SLOWNESS;
@@ -19,6 +19,7 @@ use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
 use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
+use self::hooks::Recording;
 use self::readers::Readers;
 use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
@@ -29,7 +30,8 @@ use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD
 use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
-    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
+    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Request, Role, Span, Spent, Status,
+    Time,
 };
 
 /// A replica this few rows behind is keeping up.
@@ -69,8 +71,9 @@ pub(super) struct Replica {
     /// The epoch of the last source that any spec has named.
     last_source: Option<u32>,
     pub exchange: Exchange,
-    /// When the last spec with interventions should have reached its peer.
+    /// When the last spec with hooks should have reached its peer.
     posted: Time,
+    recording: Option<Box<Recording>>,
     pub feeder: Feeder,
     /// Only between two neighbours in the route. A first hop's carries nothing, and has the client send each token at once.
     pub bridge: Option<Bridge>,
@@ -167,6 +170,7 @@ impl Replica {
             last_source: None,
             exchange: Exchange::default(),
             posted: Time::ZERO,
+            recording: None,
             feeder: Feeder::new(span.start == 0),
             bridge: None,
             silent_source: None,
@@ -365,7 +369,7 @@ impl Replica {
         shared: &mut Shared,
         wiring: Wiring,
         mut spec: ReplicaSpec,
-        changes: &Interventions,
+        request: &Request,
     ) {
         if self.phase == Phase::Cached {
             self.phase = Phase::Opening;
@@ -401,7 +405,7 @@ impl Replica {
         let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
         let grace = polled_for.mul_f32(GRACE_SHARE).min(LONGEST_GRACE);
         self.send_revocations(now, shared);
-        self.post(now, shared, spec, changes, grace);
+        self.post(now, shared, spec, request, grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
@@ -506,12 +510,8 @@ impl Replica {
             expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
         };
         if let Some(Awaited::Bulk { received, streams }) = awaited {
-            self.delays.on_outputs(
-                now,
-                received,
-                done,
-                streams as f32 * shared.row_receive_ms(&self.advert, length),
-            );
+            let position_ms = streams as f32 * shared.row_receive_ms(&self.advert, length);
+            self.delays.on_outputs(now, received, done, position_ms);
         }
         let waits_for_client =
             status.received < self.feeder.until() || self.bridge.as_ref().is_some_and(Bridge::has_backlog);

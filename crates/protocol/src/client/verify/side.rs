@@ -30,9 +30,11 @@ impl Side {
 
     /// The outputs that it would have the user given next.
     pub fn vote(&self, progress: &Progress<'_>) -> Option<ByBoundary<&[f32]>> {
-        let (logs, first) = (self.pipeline.delivered_logs(), progress.first_undelivered());
-        (self.pipeline.dispute.is_none() && self.pipeline.has_output(progress.length()))
-            .then(|| logs.map(|log| log.values(first, progress.length() - first)).collect())
+        let (outputs, first) = (self.pipeline.outputs(), progress.first_undelivered());
+        let recorded = (!progress.request.earlier_taps.is_empty()).then(|| self.pipeline.recorded());
+        (self.pipeline.dispute.is_none() && self.pipeline.has_output(progress.length())).then(|| {
+            recorded.into_iter().flatten().chain([outputs.values(first, progress.length() - first)]).collect()
+        })
     }
 
     pub fn backs(&self, progress: &Progress<'_>, rows: &[impl AsRef<[f32]>]) -> bool {

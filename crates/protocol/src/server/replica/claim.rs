@@ -99,7 +99,7 @@ impl Replica {
     pub fn saved_rows(&self) -> u32 {
         let items = |it: &Sampler| it.history.tokens.len() + it.sampling.logit_bias.len();
         let sampler_rows = self.spec.sampler.as_ref().map_or(0, items) / SAMPLER_ITEMS_PER_ROW;
-        let spec_rows = sampler_rows as u32 + self.interventions.rows();
+        let spec_rows = sampler_rows as u32 + self.hooks.interventions.rows();
         self.inputs.saved() + self.outputs.saved() + self.tapped_rows() + spec_rows
     }
 

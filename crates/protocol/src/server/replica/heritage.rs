@@ -1,6 +1,6 @@
 //! What a new replica takes over from a closed one.
 
-use relay_model::{Interventions, PAGE_POSITIONS};
+use relay_model::PAGE_POSITIONS;
 
 use super::Replica;
 use crate::activation_log::ActivationLog;
@@ -35,11 +35,6 @@ impl Replica {
         let has_rest = self.open.span.start == open.span.start && self.inputs.first() <= computed;
         let received = if has_rest { common.min(self.inputs.end()) } else { computed };
         (received > 0).then_some(Heritage { id: parent.id, is_kept: parent.is_kept, computed, received })
-    }
-
-    /// Whether a child with these `changes` may have that `heritage`. A KV cache depends on them, and inputs do not.
-    pub fn suits(&self, heritage: Heritage, changes: &Interventions) -> bool {
-        heritage.computed == 0 || self.interventions == *changes
     }
 
     /// Its logs, for a child with this `tap`.

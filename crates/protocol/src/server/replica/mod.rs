@@ -3,11 +3,12 @@
 mod claim;
 mod drafts;
 mod heritage;
+mod hooks;
 mod inputs;
 mod outputs;
 mod streams;
 
-use relay_model::{Interventions, ModelInfo, PAGE_POSITIONS};
+use relay_model::{ModelInfo, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -25,8 +26,8 @@ use crate::drafts::Credit;
 use crate::feed::BACKGROUND_ROWS;
 use crate::time::{from_ms, to_ms};
 use crate::{
-    Class, Floats, Footprint, Job, Load, Message, NodeId, Open, ReplicaId, ReplicaSpec, Role, Sampler, Slot,
-    SourceIp, Spent, Status, Time,
+    Class, Floats, Footprint, Hooks, Job, Load, Message, NodeId, Open, ReplicaId, ReplicaSpec, Role, Sampler,
+    Slot, SourceIp, Spent, Status, Time,
 };
 
 /// A step seldom comes sooner after the last than this share of the session's pace.
@@ -41,7 +42,7 @@ pub(super) struct Replica {
     pub source_ip: SourceIp,
     pub slot: Slot,
     pub open: Open,
-    pub interventions: Interventions,
+    pub hooks: Hooks,
     /// The client's latest word.
     pub spec: ReplicaSpec,
     pub lease: Lease,
@@ -52,7 +53,7 @@ pub(super) struct Replica {
     pub is_cold: bool,
     pub inputs: ActivationLog,
     pub outputs: ActivationLog,
-    /// The rows at its [`Open::tap`], unless they have been given up.
+    /// The rows at its [`Open::tap`] or in its recording, unless they have been given up.
     tapped: Option<ActivationLog>,
     /// Positions in the KV cache, or in the batch under way. Both count drafts that have not proved wrong.
     pub begun: u32,
@@ -98,7 +99,7 @@ impl Replica {
             source_ip: owner.1,
             slot,
             open,
-            interventions: Interventions::default(),
+            hooks: Hooks::default(),
             spec: ReplicaSpec { source: None, ..spec.clone() },
             lease: Lease::new(now),
             promise: Promise::new(spec.demand.into(), 0),
@@ -257,7 +258,8 @@ impl Replica {
             drafts: self.begun.saturating_sub(self.inputs.end().max(start)),
             sampler: self.sampler(start),
             tap: self.tap(),
-            interventions: self.interventions.clone(),
+            interventions: self.hooks.interventions.clone(),
+            recorded: self.hooks.recorded.iter().copied().filter(|_| self.is_recording()).collect(),
             ..Job::new(self.slot, self.open.span, start, positions, values)
         }
     }
@@ -275,7 +277,10 @@ impl Replica {
         self.spent.compute_ms += to_ms(now - std::mem::replace(&mut self.since, now));
         let width = job.values.len() / job.positions as usize;
         let end = self.wake.doomed.take().unwrap_or(self.begun);
-        let tapped = self.tapped.iter_mut().map(|log| (log, &job.tapped));
+        if self.is_recording() {
+            self.record(job);
+        }
+        let tapped = self.tapped.iter_mut().filter(|_| self.open.tap.is_some()).map(|log| (log, &job.tapped));
         for (log, values) in tapped.chain([(&mut self.outputs, &job.values)]) {
             let base = log.base();
             for (position, row) in (job.start..end).zip(values.chunks(width)).filter(|it| it.0 >= base) {

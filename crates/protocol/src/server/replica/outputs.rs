@@ -12,7 +12,7 @@ use crate::keys::MOST_REVOKED;
 use crate::limits::LEASE;
 use crate::server::out::Out;
 use crate::time::to_ms;
-use crate::{Class, Message, NodeId, Rows, Sampler, Spent, Subscribe, Subscription, Time};
+use crate::{Class, Message, NodeId, RECORDING, Rows, Sampler, Spent, Subscribe, Subscription, Time};
 
 /// A further reader displaces the oldest of the node that has the most.
 /// A replica feeds the next hop, its standby, the client and a few successors.
@@ -68,7 +68,8 @@ impl Replica {
     /// Takes a subscription whose capability has been checked.
     pub fn on_subscribe(&mut self, now: Time, out: &mut Out, from: NodeId, subscribe: &Subscribe) {
         let (key, Subscription { serial, .. }) = ((from, subscribe.reader), subscribe.subscription);
-        let (mut next, is_tap) = (0, self.tap() == Some(subscribe.boundary));
+        let tap = if self.is_recording() && from == self.client { Some(RECORDING) } else { self.tap() };
+        let (mut next, is_tap) = (0, tap == Some(subscribe.boundary));
         // A reader that needs rows which are never kept would see a gap in each answer, and ask again for ever.
         if is_tap
             || subscribe.boundary == self.open.span.end && subscribe.subscription.from >= self.outputs.base()
@@ -119,7 +120,12 @@ impl Replica {
     pub(super) fn add_reader(&mut self, now: Time, key: ReaderKey, subscription: Subscription, is_tap: bool) {
         let is_renewal = self.readers.iter().any(|it| it.key == key && it.feed.serial == subscription.serial);
         if !is_renewal
-            && !self.rations.allows(key.0, subscription.from, self.outputs.tip(), self.lease.age(now))
+            && !self.rations.allows(
+                key.0,
+                self.position_of(subscription.from, is_tap),
+                self.outputs.tip(),
+                self.lease.age(now),
+            )
         {
             return self.readers.retain(|reader| reader.key != key);
         }
@@ -169,8 +175,8 @@ impl Replica {
 
     /// Whether the reader at `index` is the client, and asks for rows that it has had. A broken connection loses less than a page.
     pub fn is_repeat(&self, index: usize) -> bool {
-        let Reader { key: (node, _), feed, .. } = &self.readers[index];
-        *node == self.client && feed.next.saturating_add(PAGE_POSITIONS) < self.most_copied
+        let Reader { key: (node, _), feed, is_tap, .. } = &self.readers[index];
+        *node == self.client && !is_tap && feed.next.saturating_add(PAGE_POSITIONS) < self.most_copied
     }
 
     /// Counts rows against a node's ration. New drafts have a bound of their own, so only those count that it asks for again.
@@ -181,15 +187,18 @@ impl Replica {
 
     /// Sends rows to the reader at `index`.
     pub fn send(&mut self, now: Time, out: &mut Out, index: usize, rows: Rows) {
-        let Reader { key: (node, id), feed: Feed { serial, .. }, .. } = self.readers[index];
-        self.charge(node, rows.committed_end().saturating_sub(rows.start));
+        let Reader { key: (node, id), feed: Feed { serial, .. }, is_tap, .. } = self.readers[index];
+        let [start, end] = [rows.start, rows.committed_end()].map(|row| self.position_of(row, is_tap));
+        self.charge(node, end.saturating_sub(start));
         let wait_ms = to_ms(out.outbox.free_at() - now) + out.outbox.send_ms(out.outbox.position_bytes);
         let spent = Spent {
             link_ms: self.spent.link_ms + wait_ms,
             price_ms: self.spent.price_ms + out.price.of(self.open.span),
             ..self.spent
         };
-        let message = if node == self.client {
+        let message = if is_tap && self.is_recording() {
+            Message::Outputs { from: id, serial, rows, is_forwarded: false, spent }
+        } else if node == self.client {
             self.most_copied = self.most_copied.max(rows.end());
             let latest = self.ring.as_ref().and_then(|ring| ring.latest.as_ref());
             let is_forwarded = latest.is_some_and(|token| token.start >= rows.end());

@@ -1,0 +1,42 @@
+//! A replica's [`Hooks`]. Its recording is kept, sent and given up as a tap is, but has several rows for each position.
+
+use relay_model::ModelInfo;
+
+use super::{Heritage, Replica};
+use crate::activation_log::ActivationLog;
+use crate::{Hooks, Job, RECORDING};
+
+impl Replica {
+    /// For a replica that has yet to compute anything.
+    pub fn hook(&mut self, model: &ModelInfo, hooks: Hooks) {
+        if !hooks.recorded.is_empty() {
+            self.tapped = Some(ActivationLog::new(model, RECORDING, 0..u32::MAX));
+        }
+        self.hooks = hooks;
+    }
+
+    /// Whether a child with these `hooks` may have that `heritage`. A KV cache depends on the interventions, and cannot be recorded.
+    pub fn suits(&self, heritage: Heritage, hooks: &Hooks) -> bool {
+        heritage.computed == 0 || self.hooks == *hooks && hooks.recorded.is_empty()
+    }
+
+    pub(super) fn is_recording(&self) -> bool {
+        self.tapped.is_some() && !self.hooks.recorded.is_empty()
+    }
+
+    /// The position that a row of its outputs is for, or one of its tap or recording.
+    pub(super) fn position_of(&self, row: u32, is_tap: bool) -> u32 {
+        if is_tap { row / self.hooks.recorded.len().max(1) as u32 } else { row }
+    }
+
+    /// Adds a job's rows to its recording. No honest session that records has drafts.
+    pub(super) fn record(&mut self, job: &Job) {
+        let Some(log) = self.tapped.as_mut().filter(|_| job.drafts == 0) else { return self.give_up_tap() };
+        let width = job.values.len() / job.positions as usize;
+        for (index, position) in (job.start..job.start + job.positions).enumerate() {
+            for rows in job.tapped.chunks(job.values.len()) {
+                log.push(self.inputs.prefix_at(position), &rows[index * width..][..width]);
+            }
+        }
+    }
+}
