@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [A gateway sent long answers at 2 MB/s](long-answers-crawl.md)
 - [M1. A chat with a GGUF file lost its first token if the template left that to the tokenizer](m1-chat-without-first-token.md)
 - [M2. Gemma 3 from a folder wrote `▁▁▁▁` for every run of spaces](m2-gemma-spaces.md)
 - [M3. A folder's own `lm_head.weight` was dropped in silence if its config said `tie_word_embeddings`](m3-head-dropped.md)

@@ -71,7 +71,7 @@ use crate::served::Served;
 use crate::surveyor::Surveyor;
 
 /// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
-const SEND_BUFFER_BYTES: u32 = 32 * 1024;
+const MOST_UNSENT_BYTES: u32 = 32 * 1024;
 /// Enough for all of a gateway's callers to connect at once. So many may also be connected beside its sessions' callers.
 const BACKLOG: u32 = 4096;
 /// How long callers get to read that the gateway is stopping.
@@ -155,7 +155,11 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // On Windows this would let it take a port that another program listens on.
     socket.set_reuseaddr(cfg!(unix))?;
-    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    // A small send buffer also bounds what is in flight, which holds a long answer to 2 MB/s even on loopback.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
+    #[cfg(not(target_os = "linux"))]
+    socket.set_send_buffer_size(MOST_UNSENT_BYTES)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
