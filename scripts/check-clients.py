@@ -3,10 +3,11 @@
 
     pip install anthropic langchain-openai litellm llm 'lm-eval[api]' torch transformers gguf accelerate
     cargo build --release
-    scripts/check-clients.py [examples] [states] [speed]
+    scripts/check-clients.py [examples] [states] [steering] [speed]
 
 examples  runs all of examples/ on a swarm with SmolLM2-135M-Instruct, and checks what they print
 states    that swarm's hidden states and scores against those of transformers
+steering  the same with vectors added and replaced, against forward hooks in transformers
 speed     prefill, scoring, and each way to sample, on eight peers with an emulated compute delay
 """
 
@@ -40,6 +41,9 @@ EXAMPLES = {
     "langchain_app.py": "Found: The capital of France.*= 5",
     "litellm_app.py": r"openai: [^\n]*Paris.*anthropic: [^\n]*Paris",
     "hidden_states.py": r"block 25.*' Paris' had a probability of 0\.[5-9]",
+    "multiple_choice.py": "4 of 4 are right",
+    "probe.py": "100% right",
+    "steering.py": r"at 0\.5:[^\n]*(ocean|sea|beach).*patched: ' Rome",
     # Four rows of results, each with at least half of the answers right.
     "evaluate/run.sh": r"(\|capitals_\w+\|[^\n]*\|↑ *\| *(1|0\.[5-9])[^\n]*.*){4}",
 }
@@ -67,14 +71,16 @@ def examples(relay):
             print(f"{name} works")
 
 
-def states(relay):
+def states(relay, changes=()):
     import torch
 
     with checking.gateway(relay, SMOLLM2) as url:
         client = Client(url)
-        tokens, ours, scores = client.tokenize(TEXT), client.hidden_states(TEXT), client.score(TEXT)
+        tokens = client.tokenize(TEXT)
+        ours, scores = client.hidden_states(TEXT, interventions=changes), client.score(TEXT, interventions=changes)
     with torch.no_grad():
         model = from_gguf("AutoModelForCausalLM", dtype=torch.float32)
+        checking.hook(model, changes)
         output = model(torch.tensor([tokens]), output_hidden_states=True)
     theirs = torch.cat(output.hidden_states[1:]).numpy()
     errors = np.linalg.norm(ours - theirs, axis=2) / np.linalg.norm(theirs, axis=2)
@@ -82,6 +88,15 @@ def states(relay):
     print(f"hidden states {ours.shape}: off by {np.median(errors):.2%} of their length, at most {errors.max():.2%}")
     print(f"log probabilities: off by at most {score_error:.3f}")
     assert errors.max() < STATE_TOLERANCE and score_error < SCORE_TOLERANCE
+
+
+def steering(relay):
+    vectors = np.random.default_rng(1).normal(0, 2, (4, 576)).tolist()
+    states(relay, [
+        {"block": 7, "add": vectors[0]},
+        {"block": 14, "replace": vectors[1:3], "positions": [9, 3]},
+        {"block": 20, "add": vectors[3], "from": 5},
+    ])
 
 
 def speed(relay):
@@ -116,7 +131,7 @@ def speed(relay):
 
 
 def main():
-    checks = {"examples": examples, "states": states, "speed": speed}
+    checks = {"examples": examples, "states": states, "steering": steering, "speed": speed}
     parser = checking.parser(__doc__, has_fixture=False)
     parser.add_argument("checks", nargs="*", default=list(checks), help="some of: " + ", ".join(checks))
     args = parser.parse_args()

@@ -8,6 +8,7 @@
 transformers loads the folder that `relay export` writes. Its greedy tokens must be those of
 `relay reference`, and its logits those of the fixture, which `cargo test` holds our own logits to.
 Its hidden states are a second fixture, which tests/test_research.py holds a swarm's to.
+With forward hooks they are a third, for tests/test_steering.py.
 torch is too heavy for the ordinary tests, hence the fixtures. `--write` records them anew.
 """
 
@@ -23,6 +24,13 @@ from checking import ROOT
 
 FIXTURE = ROOT / "crates/model/tests/fixtures/transformers.jsonl"
 STATES_FIXTURE = ROOT / "tests/hidden_states.json"
+STEERED_FIXTURE = ROOT / "tests/steered_states.json"
+VECTORS = [[(i * step % 17 - 8) / 8 for i in range(32)] for step in (3, 5, 7, 11)]
+INTERVENTIONS = [
+    {"block": 1, "add": VECTORS[0], "from": 1},
+    {"block": 3, "replace": VECTORS[1:3], "positions": [2, 0]},
+    {"block": 7, "add": VECTORS[3]},
+]
 MODEL = "seeded:96"
 TOKENS = [(i * i + 7 * i) % 251 for i in range(1000)]
 # The start, both sides of a vector's and of a cache page's edge, and a long context.
@@ -66,14 +74,15 @@ def load(relay, name):
     return model
 
 
-def check_states_fixture(model, write):
+def check_states_fixture(model, write, path=STATES_FIXTURE, **steering):
+    checking.hook(model, steering.get("interventions", []))
     tokens = TOKENS[:4]
     with torch.no_grad():
         states = torch.cat(model(torch.tensor([tokens]), output_hidden_states=True).hidden_states[1:])
     if write:
-        fixture = {"tokens": tokens, "hidden_states": states.double().round(decimals=5).tolist()}
-        STATES_FIXTURE.write_text(json.dumps(fixture, separators=(",", ":")) + "\n")
-    error = (states - torch.tensor(json.loads(STATES_FIXTURE.read_text())["hidden_states"])).abs().max()
+        fixture = {"tokens": tokens, **steering, "hidden_states": states.double().round(decimals=5).tolist()}
+        path.write_text(json.dumps(fixture, separators=(",", ":")) + "\n")
+    error = (states - torch.tensor(json.loads(path.read_text())["hidden_states"])).abs().max()
     assert error < TOLERANCE, f"hidden states are up to {error} from the fixture"
     print(f"hidden states are within {error:.1e} of the fixture")
 
@@ -82,6 +91,7 @@ def main():
     args = checking.parser(__doc__).parse_args()
 
     check_states_fixture(load(args.relay, "seeded:8"), args.write)
+    check_states_fixture(load(args.relay, "seeded:8"), args.write, STEERED_FIXTURE, interventions=INTERVENTIONS)
     model = load(args.relay, MODEL)
     check_greedy_tokens(model, args.relay)
     rows = logits(model, TOKENS)

@@ -3,8 +3,11 @@
 import argparse
 import contextlib
 import json
+import socket
 import subprocess
 import sys
+import time
+import urllib.request
 import zipfile
 from pathlib import Path
 
@@ -46,3 +49,35 @@ def gateway(relay, model):
     """The URL of a swarm of two peers."""
     with started(relay, "up", "--model", model, "--peers", 2, "--http", "127.0.0.1:0", until="ready") as ready:
         yield ready["http"]
+
+
+def post(url, **body):
+    """The answer, and the seconds that it took."""
+    request = urllib.request.Request(url, json.dumps(body).encode(), {"content-type": "application/json"})
+    began = time.perf_counter()
+    return json.load(urllib.request.urlopen(request)), time.perf_counter() - began
+
+
+def start_llama_server(stack, binary, threads, context, slots):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    command = [binary, "-m", SMOLLM2, "--port", port, "-t", threads, "-c", context, "-np", slots]
+    server = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    stack.callback(server.kill)
+    while server.poll() is None:
+        with contextlib.suppress(OSError):
+            urllib.request.urlopen(f"http://127.0.0.1:{port}/health")
+            return f"http://127.0.0.1:{port}"
+        time.sleep(0.1)
+    raise SystemExit("llama-server did not start")
+
+
+def hook(model, interventions):
+    """Gives a transformers model a forward hook for each item of a request's `interventions`."""
+    for change in interventions:
+        def apply(_module, _inputs, output, change=change):
+            rows = (output[0] if isinstance(output, tuple) else output)[0]
+            where = change.get("positions", slice(change.get("from"), None))
+            rows[where] = rows[where] + rows.new_tensor(change["add"]) if "add" in change else rows.new_tensor(change["replace"])
+
+        model.model.layers[change["block"]].register_forward_hook(apply)

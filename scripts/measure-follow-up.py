@@ -11,7 +11,6 @@ import contextlib
 import json
 import os
 import random
-import socket
 import statistics
 import subprocess
 import tempfile
@@ -19,30 +18,9 @@ import time
 import urllib.request
 
 import checking
-from checking import SMOLLM2
+from checking import SMOLLM2, post
 
 HISTORY_TOKENS, NEW_TOKENS, TURNS = 7000, 24, 15
-
-
-def post(url, **body):
-    """The answer, and the seconds that it took."""
-    request = urllib.request.Request(url, json.dumps(body).encode(), {"content-type": "application/json"})
-    began = time.perf_counter()
-    return json.load(urllib.request.urlopen(request)), time.perf_counter() - began
-
-
-def start_llama_server(stack, binary, threads):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    command = [binary, "-m", SMOLLM2, "--port", port, "-t", threads, "-c", 8192, "-np", 1]
-    server = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    stack.callback(server.kill)
-    while server.poll() is None:
-        with contextlib.suppress(OSError):
-            urllib.request.urlopen(f"http://127.0.0.1:{port}/health")
-            return f"http://127.0.0.1:{port}"
-        time.sleep(0.1)
-    raise SystemExit("llama-server did not start")
 
 
 def main():
@@ -68,7 +46,7 @@ def main():
         join = ["--join", serve("0..15")[1]["listening"]["address"]]
         second, _ = serve("15..30", *join)
         gateway = start("gateway", "--http", "127.0.0.1:0", *join, until="ready")[1]["ready"]["http"]
-        llama = start_llama_server(stack, args.llama_server, threads)
+        llama = checking.start_llama_server(stack, args.llama_server, threads, 8192, 1)
         model = json.load(urllib.request.urlopen(f"{gateway}/v1/models"))["data"][0]["id"]
 
         def ours(prompt, count):

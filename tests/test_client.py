@@ -90,7 +90,9 @@ def test_options_that_ask_for_nothing_pass_everywhere(client):
 
 
 @pytest.mark.parametrize("path, name, value", [
-    ("v1/hidden_states", "blocks", [5]),
+    ("v1/hidden_states", "blocks", [5, 2]),
+    ("v1/hidden_states", "blocks", [8]),
+    ("v1/embeddings", "blocks", [5]),
     ("v1/hidden_states", "block_index", 5),
     ("v1/hidden_states", "normalize", True),
     ("v1/hidden_states", "system", "Be brief."),

@@ -7,6 +7,7 @@
 
 from .arguments import RelayError
 from .client import Client
+from .interventions import Add, Intervention, Replace
 from .verifying import UnverifiedWarning
 
-__all__ = ["Client", "RelayError", "UnverifiedWarning"]
+__all__ = ["Add", "Client", "Intervention", "RelayError", "Replace", "UnverifiedWarning"]

@@ -81,6 +81,13 @@ def integers(values: Any, name: str) -> list[int]:
     return [int(item) for item in items]
 
 
+def from_either_end(index: int, count: int, name: str, noun: str) -> int:
+    """One of `count` blocks or positions. A negative number counts from the end."""
+    if not -count <= index < count:
+        raise IndexError(f"`{name}`: there are {count} {noun}s, so there is no {noun} {index}")
+    return index % count
+
+
 def plain(value: Any) -> Any:
     """NumPy's and PyTorch's arrays and numbers as Python's own."""
     return value.tolist() if hasattr(value, "tolist") else value

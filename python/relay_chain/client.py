@@ -1,22 +1,28 @@
 """Arrays from a gateway: hidden states, log probabilities and embeddings."""
 
+from __future__ import annotations
+
 import http.client
 import io
 import json
 import os
 import urllib.error
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Mapping
 from functools import cached_property
+from typing import Any, Literal, Union, overload
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import verifying
 from .arguments import (
     CHAT_OPTIONS,
     LIMITS,
     PROMPT_OPTIONS,
+    Options,
     RelayError,
+    from_either_end,
     integers,
     ordered,
     plain,
@@ -26,9 +32,13 @@ from .arguments import (
     refuse_sampling,
     take,
 )
+from .interventions import Intervention
 
-# Each block's hidden states take a session of their own. More at once would only crowd a small swarm.
-BLOCKS_AT_ONCE = 4
+Prompt = Union[str, Iterable[int], Iterable[Mapping[str, Any]]]
+Array = NDArray[np.float32]
+
+# A gateway gives one request 256 MiB, and holds a verified one's hidden states twice. More take another pass.
+STATE_BYTES_AT_ONCE = 120 << 20
 DEFAULT_TOKENS = 64
 
 
@@ -38,19 +48,20 @@ class Client:
     A prompt is a text, a list of token ids, or a list of chat messages such as {"role": "user", "content": "Hi"}.
     Any further keyword argument goes into the request as it is, such as `verify=True` or `temperature=0`.
     One that cannot be obeyed raises a `RelayError` that names it.
+    `interventions=[Add(…), Replace(…)]` steers or patches the model for any method that runs it.
     For chats, streaming and tools, use the `openai` or `anthropic` package with the same address.
     """
 
-    def __init__(self, url="http://127.0.0.1:8080", api_key=None):
+    def __init__(self, url: str = "http://127.0.0.1:8080", api_key: str | None = None) -> None:
         self.url = url.rstrip("/").removesuffix("/v1")
         self.api_key = api_key or os.environ.get("RELAY_API_KEY")
 
     @cached_property
-    def model(self):
+    def model(self) -> dict[str, Any]:
         """The swarm's model: its `id`, `blocks`, `width`, `vocabulary` and `context_length`."""
-        return self._json("/v1/models")["data"][0]
+        return dict(self._json("/v1/models")["data"][0])
 
-    def tokenize(self, prompt, **options):
+    def tokenize(self, prompt: Prompt, **options: Any) -> list[int]:
         """The token ids that the model sees for `prompt`."""
         refuse_sampling(options)
         refuse(options, ["return_token_strs"], "say `with_pieces=True`")
@@ -58,20 +69,26 @@ class Client:
         options.pop("verify", None)
         if isinstance(prompt, str):
             refuse(options, CHAT_OPTIONS, "this needs a prompt of chat messages")
-            return self._json("/tokenize", prompt=prompt, **options)["tokens"]
-        prompt = ordered(prompt, "prompt")
-        if prompt and isinstance(prompt[0], dict):
-            return self._json("/tokenize", messages=prompt, **options)["tokens"]
-        if prompt and isinstance(prompt[0], (str, list)):
+            return list(self._json("/tokenize", prompt=prompt, **options)["tokens"])
+        items = ordered(prompt, "prompt")
+        if items and isinstance(items[0], dict):
+            return list(self._json("/tokenize", messages=items, **options)["tokens"])
+        if items and isinstance(items[0], (str, list)):
             raise TypeError("`prompt`: give one prompt at a time, not a list of them")
         refuse_all_but(options, [], "token ids are taken as they are")
-        return integers(prompt, "prompt")
+        return integers(items, "prompt")
 
-    def detokenize(self, tokens):
+    def detokenize(self, tokens: Iterable[int]) -> str:
         """The text of `tokens`, with control tokens spelt out."""
-        return self._json("/detokenize", tokens=integers(tokens, "tokens"))["prompt"]
+        return str(self._json("/detokenize", tokens=integers(tokens, "tokens"))["prompt"])
 
-    def generate(self, prompt, max_tokens=..., **options):
+    @overload
+    def generate(self, prompt: Prompt, max_tokens: int | None = ..., *, n: Literal[1] = ..., **options: Any) -> str: ...
+
+    @overload
+    def generate(self, prompt: Prompt, max_tokens: int | None = ..., *, n: int, **options: Any) -> str | list[str]: ...
+
+    def generate(self, prompt: Prompt, max_tokens: Any = ..., **options: Any) -> str | list[str]:
         """The text that follows `prompt`, or a list of `n` texts if `n` is over 1.
 
         It has at most 64 tokens, unless `max_tokens` or another name for it, such as `max_new_tokens`, says otherwise.
@@ -82,26 +99,37 @@ class Client:
             options["max_tokens"] = max_tokens
         elif all(options.get(name) is None for name in LIMITS):
             options |= {"n_predict": -1} if max_tokens is None else {"max_tokens": DEFAULT_TOKENS}
-        texts = [choice["text"] for choice in self._complete(prompt, **options)]
+        texts: list[str] = [choice["text"] for choice in self._complete(prompt, **options)]
         return texts if len(texts) > 1 else texts[0]
 
-    def score(self, prompt, **options):
+    def score(self, prompt: Prompt, **options: Any) -> Array:
         """The log probability of each token of `prompt` after those before it, as `[positions - 1]`."""
-        refuse_sampling(options)
-        refuse_all_but(options, [*PROMPT_OPTIONS, "verify"], "score() gives the model's own probabilities for the prompt")
-        [choice] = self._complete(prompt, max_tokens=0, echo=True, logprobs=0, **options)
-        return np.array(choice["logprobs"]["token_logprobs"][1:], dtype=np.float32)
+        return self._score([self._read(prompt, options)], options)[0]
 
-    def embed(self, prompts, **options):
+    def score_endings(self, prompt: Prompt, endings: Iterable[str | Iterable[int]], **options: Any) -> Array:
+        """The log probability of each of `endings` after `prompt`, as `[endings]`. The prompt is computed once."""
+        how = take(dict(options), PROMPT_OPTIONS)
+        tokens = self._read(prompt, options)
+
+        def ended(ending: str | Iterable[int]) -> list[int]:
+            # Some tokenizers begin a text of its own with a space.
+            whole = self.tokenize(prompt + ending, **how) if isinstance(prompt, str) and isinstance(ending, str) else []
+            return whole if whole[: len(tokens)] == tokens else tokens + self.tokenize(ending, add_special_tokens=False)
+
+        scores = self._score([ended(ending) for ending in ordered(endings, "endings")], options)
+        return np.array([each[len(tokens) - 1 :].sum() for each in scores], dtype=np.float32)
+
+    def embed(self, prompts: Iterable[Prompt], **options: Any) -> Array:
         """An embedding of length 1 for each prompt, as `[prompts, width]`. `pooling` is "mean" or "last"."""
         refuse_sampling(options)
         refuse(options, ["encoding_format"], "embed() returns an array")
         prompts, how = ordered(prompts, "prompts"), take(options, PROMPT_OPTIONS)
         inputs = [prompt if isinstance(prompt, str) and not how else self.tokenize(prompt, **how) for prompt in prompts]
+        self._spell_interventions(options, None)
         data = self._json("/v1/embeddings", input=inputs, **options)["data"]
         return np.array([entry["embedding"] for entry in data], dtype=np.float32)
 
-    def hidden_states(self, prompt, blocks=None, **options):
+    def hidden_states(self, prompt: Prompt, blocks: int | Iterable[int] | None = None, **options: Any) -> Array:
         """The outputs of `blocks` for `prompt`, as `[blocks, positions, width]`. The default is all blocks.
 
         One block, given as a number, gives `[positions, width]`. Negative numbers count from the end. Block `b` is
@@ -110,48 +138,58 @@ class Client:
         """
         refuse_sampling(options)
         refuse(options, ["block"], "say `blocks`")
-        tokens, all_blocks = self.tokenize(prompt, **take(options, PROMPT_OPTIONS)), range(self.model["blocks"])
+        tokens, count = self._read(prompt, options), self.model["blocks"]
+        is_one = isinstance(plain(blocks), int)
+        named = integers([blocks] if is_one else range(count) if blocks is None else blocks, "blocks")
+        named = [from_either_end(block, count, "blocks", "block") for block in named]
+        rising, parts = sorted(set(named)), []
+        at_once = max(1, STATE_BYTES_AT_ONCE // max(1, 4 * len(tokens) * self.model["width"]))
+        for first in range(0, len(rising), at_once):
+            body = {"prompt": tokens, "blocks": rising[first : first + at_once], **options}
+            parts.append(np.load(io.BytesIO(self._send("/v1/hidden_states", body))))
+        states: Array = parts[0] if len(parts) == 1 else np.concatenate(parts)
+        if named != rising:
+            states = states[np.searchsorted(rising, named)]
+        return states.squeeze(0) if is_one else states
 
-        def fetch(block):
-            if not -len(all_blocks) <= block < len(all_blocks):
-                raise IndexError(f"`blocks`: the model has {len(all_blocks)} blocks, so there is no block {block}")
-            body = {"prompt": tokens, "block": all_blocks[block], **options}
-            return np.load(io.BytesIO(self._send("/v1/hidden_states", body)))
+    def _read(self, prompt: Prompt, options: Options) -> list[int]:
+        """The tokens of `prompt`. It leaves `options` as a request for those needs them."""
+        tokens = self.tokenize(prompt, **take(options, PROMPT_OPTIONS))
+        self._spell_interventions(options, len(tokens))
+        return tokens
 
-        def fetch_if_room(block):
-            try:
-                return fetch(block)
-            except RelayError as error:
-                if error.code != "busy":
-                    raise
+    def _spell_interventions(self, options: Options, prompt_length: int | None) -> None:
+        if options.get("interventions") is not None:
+            options["interventions"] = [
+                item.as_json(self.model["blocks"], prompt_length) if isinstance(item, Intervention) else item
+                for item in ordered(options["interventions"], "interventions")
+            ]
 
-        if isinstance(plain(blocks), int):
-            return fetch(*integers([blocks], "blocks"))
-        blocks = integers(all_blocks if blocks is None else blocks, "blocks")
-        with ThreadPoolExecutor(BLOCKS_AT_ONCE) as pool:
-            states = list(pool.map(fetch_if_room, blocks))
-        # What was crowded out by our own requests is fetched alone.
-        return np.stack([fetch(block) if state is None else state for block, state in zip(blocks, states)])
+    def _score(self, prompts: list[list[int]], options: Options) -> list[Array]:
+        refuse_sampling(options)
+        refuse_all_but(options, ["interventions", "verify"], "a score is the model's own probability for the prompt")
+        choices = self._json("/v1/completions", prompt=prompts, max_tokens=0, echo=True, logprobs=0, **options)["choices"]
+        return [np.array(choice["logprobs"]["token_logprobs"][1:], dtype=np.float32) for choice in choices]
 
-    def _complete(self, prompt, **fields):
-        tokens = self.tokenize(prompt, **take(fields, PROMPT_OPTIONS))
+    def _complete(self, prompt: Prompt, **fields: Any) -> Any:
+        tokens = self._read(prompt, fields)
         return self._json("/v1/completions", prompt=tokens, **fields)["choices"]
 
-    def _json(self, path, **fields):
+    def _json(self, path: str, **fields: Any) -> Any:
         return json.loads(self._send(path, fields or None))
 
-    def _send(self, path, body):
+    def _send(self, path: str, body: Options | None) -> bytes:
         if body and path.startswith("/v1/"):
             body = verifying.with_default(body)
         headers = {"Content-Type": "application/json"}
         if self.api_key:
             headers["Authorization"] = f"Bearer {self.api_key}"
-        request = urllib.request.Request(self.url + path, body and json.dumps(body).encode(), headers)
+        request = urllib.request.Request(self.url + path, json.dumps(body).encode() if body else None, headers)
         try:
             with urllib.request.urlopen(request) as response:
                 refuse_ignored(response.headers.get("Ignored-Fields", ""))
                 verifying.warn_of(response.headers.get("Unverified-Blocks", ""))
-                return response.read()
+                return bytes(response.read())
         except urllib.error.HTTPError as refusal:
             if refusal.headers.get_content_type() != "application/json":
                 raise
