@@ -38,7 +38,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 328
+## Fixed: 329
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
