@@ -7,7 +7,19 @@
 
 from .arguments import RelayError
 from .client import Client
+from .interventions import Add, Intervention, Replace
 from .operating import Usage, read_batch, usage, write_batch
 from .verifying import UnverifiedWarning
 
-__all__ = ["Client", "RelayError", "UnverifiedWarning", "Usage", "read_batch", "usage", "write_batch"]
+__all__ = [
+    "Add",
+    "Client",
+    "Intervention",
+    "RelayError",
+    "Replace",
+    "UnverifiedWarning",
+    "Usage",
+    "read_batch",
+    "usage",
+    "write_batch",
+]

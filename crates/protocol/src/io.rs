@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Digest, InputError, ModelInfo, NotFinite, Sampling};
+use relay_model::{Digest, InputError, Interventions, ModelInfo, NotFinite, Sampling};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Spent, Time, Work};
@@ -144,6 +144,13 @@ pub struct Request {
     /// With a tap at boundary `b`, from 1 to the number of blocks, the session generates nothing. It prefills the
     /// prompt through blocks `0..b`, and delivers their output as [`SessionEvent::Activations`].
     pub tap: Option<u16>,
+    /// Boundaries before `tap`, in rising order, whose activations the same pass delivers first.
+    pub earlier_taps: Vec<u16>,
+    /// If set, a tap at the last boundary delivers only the activations from this position on. It starts from the KV cache of
+    /// earlier sessions up to there, and leaves its own to later ones.
+    pub tap_from: Option<u32>,
+    /// Other sessions are about to start from the same prefix, so it does not use that up.
+    pub shares_prefix: bool,
     /// The driver answers [`Work::Sample`] with tokens of its caller's choice, so no peer may run ahead.
     pub caller_chooses: bool,
     /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
@@ -154,6 +161,8 @@ pub struct Request {
     pub stall_timeout: Duration,
     /// The driver has a drafter for it, which answers each [`Client::poll_draft_order`](crate::Client::poll_draft_order).
     pub is_drafted: bool,
+    /// What it changes in the blocks' outputs. It shares KV cache only with sessions that change the very same.
+    pub interventions: Interventions,
 }
 
 /// Which of a session's blocks a second peer must confirm.
@@ -179,11 +188,15 @@ impl Request {
             ignore_eos: false,
             cache_scope: 0,
             tap: None,
+            earlier_taps: Vec::new(),
+            tap_from: None,
+            shares_prefix: false,
             caller_chooses: false,
             verified: false,
             trusts_sole_holders: false,
             stall_timeout: Duration::from_secs(600),
             is_drafted: false,
+            interventions: Interventions::default(),
         }
     }
 
@@ -214,7 +227,22 @@ impl Request {
         if let Some(boundary) = self.tap.filter(|boundary| !(1..=model.blocks).contains(boundary)) {
             return Err(InputError::NoSuchBoundary { boundary, blocks: model.blocks });
         }
+        if self
+            .tap_from
+            .is_some_and(|from| from as usize >= self.prompt.len() || self.tap != Some(model.blocks))
+        {
+            return Err(InputError::Tap {
+                advice: "`tap_from` must lie in the prompt, and needs the last boundary alone",
+            });
+        }
+        let taps = [0].into_iter().chain(self.earlier_taps.iter().copied()).chain([self.tap.unwrap_or(0)]);
+        if !self.earlier_taps.is_empty() && (self.tap_from.is_some() || !taps.is_sorted_by(|a, b| a < b)) {
+            return Err(InputError::Tap {
+                advice: "`earlier_taps` must rise from 1 to before `tap`, with no `tap_from`",
+            });
+        }
         self.sampling.check(model.vocabulary)?;
+        self.interventions.check(model)?;
         model.check_prompt(&self.prompt, self.max_tokens)
     }
 }
@@ -244,7 +272,7 @@ pub enum SessionEvent {
         /// How many.
         positions: u32,
     },
-    /// In a session with a [`tap`](Request::tap): the next of the prompt's activations, each once and in order.
+    /// In a session with a [`tap`](Request::tap): the next of the prompt's activations, each once and in order, one boundary after another.
     Activations {
         /// The first one's position.
         start: u32,

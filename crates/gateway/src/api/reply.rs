@@ -128,8 +128,10 @@ pub async fn generate_with<R: Reply>(
 ) -> Result<Response, ApiError> {
     let (id, is_streamed) = (caller.id, fields.flag("stream")?);
     let ((order, mut reply), ignored) = super::read(&caller, fields, move |fields, served| {
-        let read = R::read(fields, served, id)?;
-        fields.refuse_unread_settings().map(|()| read)
+        let (mut order, reply) = R::read(fields, served, id)?;
+        order.interventions =
+            super::order::interventions(fields, &served.model, &order.prompts, order.max_tokens)?;
+        fields.refuse_unread_settings().map(|()| (order, reply))
     })
     .await?;
     prepare(&mut reply);
@@ -137,7 +139,7 @@ pub async fn generate_with<R: Reply>(
     charge.add(echo_bytes(caller.model(), &order, is_streamed))?;
     let count = order.choices();
     let at_once = match order.scores_prompt() {
-        true => caller.charge_taps(&order.prompts, count, order.verify)?,
+        true => caller.charge_taps(super::order::longest(&order.prompts), count, order.verify)?,
         false => count.min(batch::MOST_AT_ONCE),
     };
     // Each running choice has a copy of the order's grammar.
@@ -147,8 +149,9 @@ pub async fn generate_with<R: Reply>(
     let order = Arc::new(order);
     let steps = batch::run(count, at_once, {
         let (caller, order) = (caller.clone(), order.clone());
+        let stems = generation::Stems::of(&order.prompts, order.n);
         move |choice| {
-            let pieces = generation::start(caller.clone(), order.clone(), choice);
+            let pieces = generation::start(caller.clone(), order.clone(), &stems, choice);
             let (pieces, caller, order) =
                 (generation::checked(caller.clone(), order.clone(), pieces), caller.clone(), order.clone());
             // An echoed prompt is one piece, with all its alternatives.

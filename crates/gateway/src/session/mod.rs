@@ -94,6 +94,11 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
+    /// Whether such a request's sessions have a second chain.
+    pub fn verifies(&self, verify: Option<bool>) -> bool {
+        self.client(verify).verifies()
+    }
+
     /// The request's session number `index`, which starts when it is its key's turn. Its drafts keep to `grammar`.
     pub fn open(
         &self,
@@ -132,29 +137,17 @@ impl Caller {
         tokio::task::spawn_blocking(move || work(&model)).await.map_err(|_| ApiError::stopping())
     }
 
-    /// Charges for `count` taps of these prompts, each of which gathers all its activations in the gateway. Says how many may run at once.
-    pub fn charge_taps(
-        &self,
-        prompts: &[Vec<u32>],
-        count: usize,
-        verify: Option<bool>,
-    ) -> Result<usize, ApiError> {
-        let verified = self.client(verify).verifies();
-        let positions = prompts.iter().map(Vec::len).max().unwrap_or(0);
-        let each = positions * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
+    /// Charges for `count` taps of up to so many `rows`, each of which gathers all its activations in the gateway. Says how many may run at once.
+    pub fn charge_taps(&self, rows: usize, count: usize, verify: Option<bool>) -> Result<usize, ApiError> {
+        let verified = self.verifies(verify);
+        let each = rows * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
         let at_once = (TAPS_BYTES / each.max(1)).min(count).clamp(1, batch::MOST_AT_ONCE);
         self.charge.add(each * at_once).map(|()| at_once)
     }
 
-    /// The activations of `prompt` after blocks `0..boundary`, in order.
-    pub fn tap(
-        &self,
-        index: usize,
-        prompt: Vec<u32>,
-        boundary: u16,
-        verify: Option<bool>,
-    ) -> batch::Task<Floats> {
-        let session = self.open(index, Request::tap(prompt, boundary), None, verify);
+    /// The activations that a [tap](Request::tap) asks for, in order.
+    pub fn tap(&self, index: usize, request: Request, verify: Option<bool>) -> batch::Task<Floats> {
+        let session = self.open(index, request, None, verify);
         batch::task(session, async |mut session: Session| {
             loop {
                 match session.next().await? {

@@ -21,6 +21,8 @@ pub(super) struct Flow {
     /// The rows there, which tokens are picked from.
     outputs: ActivationLog,
     saved: SavedInputs,
+    /// How many earlier boundaries the route's hops record.
+    recorded: usize,
     ring: Ring,
     /// The route has changed, and its hops may hold rows for undelivered tokens from one that has left.
     may_hold_old_rows: bool,
@@ -40,7 +42,14 @@ pub(super) enum Arrival {
 impl Flow {
     pub fn new(request: &Request, last_boundary: u16, outputs: ActivationLog) -> Flow {
         let ring = Ring::new(!request.caller_chooses && request.tap.is_none());
-        Flow { last_boundary, outputs, saved: SavedInputs::default(), ring, may_hold_old_rows: false }
+        Flow {
+            last_boundary,
+            outputs,
+            saved: SavedInputs::default(),
+            recorded: request.earlier_taps.len(),
+            ring,
+            may_hold_old_rows: false,
+        }
     }
 
     pub fn outputs(&self) -> &ActivationLog {
@@ -115,7 +124,10 @@ impl Flow {
 
     /// Whether it has the last output of a session that is `length` long, and no peer outside the route can have made that.
     pub fn has_output(&self, replicas: &Replicas, length: u32) -> bool {
-        self.outputs.end() >= length && (!self.may_hold_old_rows || replicas.is_vouched_for(length - 1))
+        self.outputs.end() >= length
+            && (self.recorded == 0
+                || replicas.hops().flatten().flat_map(Replica::recorded).count() == self.recorded)
+            && (!self.may_hold_old_rows || replicas.is_vouched_for(length - 1))
     }
 
     /// Whether the output which the next token will be picked from follows from other tokens than the session's.

@@ -4,6 +4,7 @@ mod bridge;
 mod delay;
 mod exchange;
 mod feeder;
+mod hooks;
 mod readers;
 mod vouching;
 
@@ -18,6 +19,7 @@ use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
 use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
+use self::hooks::Recording;
 use self::readers::Readers;
 use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
@@ -28,7 +30,8 @@ use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD
 use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
-    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Role, Span, Spent, Status, Time,
+    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Request, Role, Span, Spent, Status,
+    Time,
 };
 
 /// A replica this few rows behind is keeping up.
@@ -68,6 +71,9 @@ pub(super) struct Replica {
     /// The epoch of the last source that any spec has named.
     last_source: Option<u32>,
     pub exchange: Exchange,
+    /// When the last spec with hooks should have reached its peer.
+    posted: Time,
+    recording: Option<Box<Recording>>,
     pub feeder: Feeder,
     /// Only between two neighbours in the route. A first hop's carries nothing, and has the client send each token at once.
     pub bridge: Option<Bridge>,
@@ -103,8 +109,8 @@ pub(super) enum Purpose {
 pub(super) enum Awaited {
     /// The output that the next token is picked from.
     Step,
-    /// A tap's outputs, of which it has `received` so many.
-    Bulk { received: u32 },
+    /// A tap's outputs, of which it has `received` so many. The session's `streams` share the downlink.
+    Bulk { received: u32, streams: usize },
 }
 
 impl Link for Replica {
@@ -163,6 +169,8 @@ impl Replica {
             vouching: Vouching::Whole,
             last_source: None,
             exchange: Exchange::default(),
+            posted: Time::ZERO,
+            recording: None,
             feeder: Feeder::new(span.start == 0),
             bridge: None,
             silent_source: None,
@@ -335,7 +343,9 @@ impl Replica {
 
     /// When to send its spec again, if that is unanswered although the peer is not suspected.
     pub fn retry_at(&self, shared: &Shared) -> Option<Time> {
-        self.exchange.unanswered().map(|sent| sent.at + 2 * shared.timeout(sent.at, &self.advert))
+        self.exchange
+            .unanswered()
+            .map(|sent| sent.at.max(self.posted) + 2 * shared.timeout(sent.at, &self.advert))
     }
 
     fn is_overdue(&self, now: Time, shared: &Shared) -> bool {
@@ -353,7 +363,14 @@ impl Replica {
     }
 
     /// Sends a spec, whose serial and parent are filled in here.
-    pub fn send(&mut self, now: Time, shared: &mut Shared, wiring: Wiring, mut spec: ReplicaSpec) {
+    pub fn send(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        wiring: Wiring,
+        mut spec: ReplicaSpec,
+        request: &Request,
+    ) {
         if self.phase == Phase::Cached {
             self.phase = Phase::Opening;
             let (session, length) = (self.id.session.0, spec.demand.length);
@@ -388,7 +405,7 @@ impl Replica {
         let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
         let grace = polled_for.mul_f32(GRACE_SHARE).min(LONGEST_GRACE);
         self.send_revocations(now, shared);
-        shared.ask_patiently(now, &self.advert, Message::Spec(Box::new(spec)), grace);
+        self.post(now, shared, spec, request, grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
@@ -492,8 +509,9 @@ impl Replica {
             available: available.max(self.owed_until.min(most)),
             expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
         };
-        if let Some(Awaited::Bulk { received }) = awaited {
-            self.delays.on_outputs(now, received, done, shared.row_receive_ms(&self.advert, length));
+        if let Some(Awaited::Bulk { received, streams }) = awaited {
+            let position_ms = streams as f32 * shared.row_receive_ms(&self.advert, length);
+            self.delays.on_outputs(now, received, done, position_ms);
         }
         let waits_for_client =
             status.received < self.feeder.until() || self.bridge.as_ref().is_some_and(Bridge::has_backlog);
