@@ -7,7 +7,7 @@ from harness import MODEL, scrape, until
 
 def test_peers_and_gateways_count_and_log_a_session(swarm):
     peers = [swarm.serve("0..3", "--log relay=info"), swarm.serve("3..8")]
-    gateway = swarm.gateway("--log relay=info")
+    gateway = swarm.gateway("--log relay=info --draft none")
     answer = gateway.openai.completions.create(model=MODEL, prompt="12345", max_tokens=20)
 
     expected = {

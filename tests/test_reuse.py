@@ -6,6 +6,8 @@ PROMPT = [token % 251 for token in range(300)]
 ANSWER_TOKENS = 10
 # The last token of an answer is not fed back.
 FIRST_TURN = len(PROMPT) + ANSWER_TOKENS - 1
+# Wrong drafts would count as positions too.
+NO_DRAFTS = "--draft none"
 
 
 def say(client, prompt):
@@ -22,7 +24,7 @@ def computed(peer):
 
 def test_a_follow_up_computes_only_its_new_tokens_and_an_edit_only_from_its_page_on(swarm):
     peers = [swarm.serve("0..4"), swarm.serve("4..8")]
-    client = swarm.gateway().openai
+    client = swarm.gateway(NO_DRAFTS).openai
     follow_up, cached = say(client, PROMPT)
     assert cached == 0
     assert say(client, follow_up)[1] == FIRST_TURN
@@ -34,7 +36,7 @@ def test_a_follow_up_computes_only_its_new_tokens_and_an_edit_only_from_its_page
 
 def test_when_a_peer_is_killed_between_turns_only_its_hop_replays(swarm):
     first, last = swarm.serve("0..4"), swarm.serve("4..8")
-    client = swarm.gateway().openai
+    client = swarm.gateway(NO_DRAFTS).openai
     follow_up, _ = say(client, PROMPT)
     last.kill()
     replacement = swarm.serve("4..8")
