@@ -43,6 +43,11 @@ impl DraftFlag {
         self.draft.is_some()
     }
 
+    /// The same for a further swarm, whose vocabulary a small model need not share.
+    pub fn without_model(&self) -> DraftFlag {
+        DraftFlag { draft: self.draft.clone().filter(|source| !matches!(source, Source::Model(_))) }
+    }
+
     /// The drafter for the swarm's model, whose ends are loaded.
     pub fn load(&self, target: &Model, output: Output) -> anyhow::Result<Option<Drafter>> {
         match self.draft.as_ref().unwrap_or(&Source::Lookup) {
