@@ -12,6 +12,7 @@ use crate::error::ApiError;
 use crate::keys::Keys;
 use crate::options::Options;
 
+#[derive(Clone)]
 pub struct Access {
     pub keys: Arc<Keys>,
     cors_origins: Vec<String>,

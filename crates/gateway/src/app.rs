@@ -5,11 +5,13 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use relay_model::Model;
 use relay_net::Client;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::{Access, Area};
 use crate::activity::Activity;
+use crate::api::other_swarms::OtherSwarm;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
@@ -32,7 +34,7 @@ pub struct App {
     pub growth: Growth,
     /// Apart, since a stream goes on only as fast as it is read.
     pub growth_of_streams: Growth,
-    pub lanes: Lanes,
+    pub lanes: Arc<Lanes>,
     pub responses: ResponseStore,
     pub retries: Retries,
     pub surveyor: Surveyor,
@@ -41,6 +43,19 @@ pub struct App {
     pub activity: Arc<Activity>,
     pub options: Options,
     pub stopping: CancellationToken,
+    /// Empty but for a gateway's first swarm.
+    pub others: Vec<OtherSwarm>,
+}
+
+impl App {
+    pub fn other(&self, model: &str) -> Option<&OtherSwarm> {
+        self.others.iter().find(|other| other.app.served.is_called(model))
+    }
+
+    /// Its own comes first.
+    pub fn models(&self) -> impl Iterator<Item = &Model> {
+        std::iter::once(self).chain(self.others.iter().map(|other| &*other.app)).map(|app| &*app.served.model)
+    }
 }
 
 pub async fn guard(

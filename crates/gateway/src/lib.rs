@@ -59,6 +59,7 @@ use tokio_util::sync::CancellationToken;
 use crate::access::{Access, Area};
 use crate::activity::Activity;
 pub use crate::api::LIMIT_NAMES;
+use crate::api::other_swarms::{self, OtherSwarm};
 use crate::app::App;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
@@ -83,7 +84,7 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Serves HTTP from tasks of the current runtime.
 pub struct Gateway {
-    client: Client,
+    clients: Vec<Client>,
     stopping: CancellationToken,
     server: JoinHandle<()>,
 }
@@ -95,66 +96,96 @@ impl Gateway {
         node: NodeOptions,
         options: Options,
     ) -> Result<Gateway, NetError> {
+        Gateway::start_with_others(listener, node, Vec::new(), options).await
+    }
+
+    /// The same for several swarms, whose models have different names. A request goes to the one whose model it names, and else to the `first`.
+    /// Each of the `others` also has all of a gateway's paths under `/swarms/N/`, counting from 2.
+    pub async fn start_with_others(
+        listener: TcpListener,
+        first: NodeOptions,
+        others: Vec<NodeOptions>,
+        options: Options,
+    ) -> Result<Gateway, NetError> {
         let stopping = CancellationToken::new();
-        // A client's new sessions wait for its survey, so watching takes a client of its own.
-        let watcher = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
-        let surveyor = Surveyor::start(watcher).await;
-        let (directory, invitation) = (Directory::new(node.key), Invitation::of(&node));
-        let client = Client::start(node)?;
-
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
-        let most_connections = options.max_sessions.saturating_add(BACKLOG as usize);
+        let most_connections =
+            options.max_sessions.saturating_mul(1 + others.len()).saturating_add(BACKLOG as usize);
         let access = Access::new(&options, is_local);
-        let keys = access.keys.clone();
-        tokio::spawn(stopping.clone().run_until_cancelled_owned(keys.clone().follow_file()));
-        let app = Arc::new(App {
-            client: client.clone(),
-            served: Served::new(client.model().clone(), &options),
-            access,
-            turns: Turns::new(keys.are_several()),
-            budget: Budget::default(),
-            growth: Growth::default(),
-            growth_of_streams: Growth::default(),
-            retries: Default::default(),
-            lanes: Lanes::default(),
-            responses: ResponseStore::new(options.responses.clone(), !keys.is_open()),
-            surveyor,
-            directory,
-            invitation,
-            activity: Arc::new(Activity::new(options.max_sessions)),
-            options,
-            stopping: stopping.clone(),
-        });
-        tokio::spawn(
-            stopping.clone().run_until_cancelled_owned(app.responses.clone().keep_tidy(SystemTime::now)),
-        );
-        let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
-        let operator = dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator));
-        let router = Router::new()
-            .merge(
-                api::routes()
-                    .route_layer(middleware::from_fn(unverified::tell))
-                    .route_layer(guard(Area::Api)),
-            )
-            .merge(health::routes())
-            .fallback(ApiError::no_such_path)
-            .method_not_allowed_fallback(ApiError::wrong_method)
-            .layer(middleware::map_response(error::rewrap))
-            // Only the routes above are open to other sites.
-            .layer(app.access.cors())
-            .merge(operator.merge(dashboard::page()).method_not_allowed_fallback(ApiError::wrong_method))
-            .with_state(app);
+        let responses = ResponseStore::new(options.responses.clone(), !access.keys.is_open());
+        let (budget, lanes, growths) = (Budget::default(), Arc::<Lanes>::default(), <[Growth; 2]>::default());
+        let join = async |node: NodeOptions, options: Options, others| {
+            // A client's new sessions wait for its survey, so watching takes a client of its own.
+            let watcher = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
+            let surveyor = Surveyor::start(watcher).await;
+            let (directory, invitation) = (Directory::new(node.key), Invitation::of(&node));
+            let client = Client::start(node)?;
+            Ok::<_, NetError>(Arc::new(App {
+                served: Served::new(client.model().clone(), &options),
+                client,
+                access: access.clone(),
+                turns: Turns::new(access.keys.are_several()),
+                budget: budget.clone(),
+                growth: growths[0].clone(),
+                growth_of_streams: growths[1].clone(),
+                retries: Default::default(),
+                lanes: lanes.clone(),
+                responses: responses.clone(),
+                surveyor,
+                directory,
+                invitation,
+                activity: Arc::new(Activity::new(options.max_sessions)),
+                options,
+                stopping: stopping.clone(),
+                others,
+            }))
+        };
+        let mut joined = Vec::new();
+        for node in others {
+            let options = Options { model_aliases: Vec::new(), buttons: None, ..options.clone() };
+            let app = join(node, options, Vec::new()).await?;
+            joined.push(OtherSwarm { api: api_routes().with_state(app.clone()), app });
+        }
+        let app = join(first, options, joined).await?;
+        tokio::spawn(stopping.clone().run_until_cancelled_owned(access.keys.follow_file()));
+        tokio::spawn(stopping.clone().run_until_cancelled_owned(responses.keep_tidy(SystemTime::now)));
 
+        let (mut router, mut clients) = (routes(&app), vec![app.client.clone()]);
+        for (OtherSwarm { app, .. }, number) in app.others.iter().zip(2..) {
+            router = router.nest_service(&format!("/swarms/{number}/"), routes(app));
+            clients.push(app.client.clone());
+        }
         let server = server::serve(listener, router, most_connections, stopping.clone());
-        Ok(Gateway { client, stopping, server: tokio::spawn(server) })
+        Ok(Gateway { clients, stopping, server: tokio::spawn(server) })
     }
 
     /// Ends every open response with an error, and frees its chain.
     pub async fn stop(self) {
         self.stopping.cancel();
         let _ = tokio::time::timeout(LAST_WORDS, self.server).await;
-        self.client.close().await;
+        futures::future::join_all(self.clients.into_iter().map(Client::close)).await;
     }
+}
+
+fn api_routes() -> Router<Arc<App>> {
+    api::routes().route_layer(middleware::from_fn(unverified::tell))
+}
+
+/// All paths of one swarm.
+fn routes(app: &Arc<App>) -> Router {
+    let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
+    let pass_on = middleware::from_fn_with_state(app.clone(), other_swarms::pass_on);
+    let operator = dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator));
+    Router::new()
+        .merge(api_routes().route_layer(pass_on).route_layer(guard(Area::Api)))
+        .merge(health::routes())
+        .fallback(ApiError::no_such_path)
+        .method_not_allowed_fallback(ApiError::wrong_method)
+        .layer(middleware::map_response(error::rewrap))
+        // Only the routes above are open to other sites.
+        .layer(app.access.cors())
+        .merge(operator.merge(dashboard::page()).method_not_allowed_fallback(ApiError::wrong_method))
+        .with_state(app.clone())
 }
 
 /// Opens a socket for a [`Gateway`], or for [`serve_peer_metrics`].

@@ -8,6 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::keys::KeysFile;
 
 /// How a gateway treats its callers.
+#[derive(Clone)]
 pub struct Options {
     /// If there are any, all but `/health` and the dashboard's empty page needs one of them.
     pub api_keys: Vec<String>,

@@ -23,18 +23,19 @@ impl Served {
         Served { grammars: GrammarCompiler::new(model.clone()), model, aliases, schemas }
     }
 
-    pub fn check_name(&self, name: &str) -> Result<(), ApiError> {
+    pub fn is_called(&self, name: &str) -> bool {
         let ours = &self.model.info().name;
         // Ollama's clients add its default tag.
-        if name == ours
-            || name.strip_suffix(":latest") == Some(ours)
-            || name.is_empty()
-            || access::lists(&self.aliases, name)
-        {
+        name == ours || name.strip_suffix(":latest") == Some(ours)
+    }
+
+    pub fn check_name(&self, name: &str) -> Result<(), ApiError> {
+        let ours = &self.model.info().name;
+        if self.is_called(name) || name.is_empty() || access::lists(&self.aliases, name) {
             return Ok(());
         }
         let message = format!(
-            "this swarm runs `{ours}`, not `{name}`; ask for that, or give the gateway --model-alias"
+            "this swarm runs `{ours}`, not `{name}`; ask for a model in /v1/models, or give the gateway --model-alias"
         );
         Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).of("model"))
     }

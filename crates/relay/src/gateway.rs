@@ -4,8 +4,9 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
+use futures::future::join_all;
 use relay_gateway::{Gateway, KeysFile, Options, listen};
 use relay_net::{Identity, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
@@ -13,10 +14,11 @@ use tokio::net::TcpListener;
 
 use crate::device::DeviceFlag;
 use crate::draft_flag::DraftFlag;
+use crate::failure::BadInput;
 use crate::flags;
 use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
-use crate::swarm::{Invited, WAYS_IN};
+use crate::swarm::{Invited, Memory, Swarm, WAYS_IN, WayIn};
 use crate::system::StopSignals;
 use crate::verify_flags::VerifyFlags;
 use crate::watch::Watch;
@@ -28,6 +30,9 @@ const DEFAULT_PORT: u16 = 8080;
 pub struct Args {
     #[command(flatten)]
     swarm: Invited,
+    /// Serve this further swarm too, to requests that name its model. It is an address or an invitation, and may repeat
+    #[arg(long, env = "RELAY_ALSO", value_name = "ADDRESS", value_delimiter = ',', hide_env_values = true)]
+    also: Vec<WayIn>,
     #[command(flatten)]
     device: DeviceFlag,
     /// Where to listen for other nodes, which can join the swarm through it [default: it only dials out]
@@ -77,15 +82,71 @@ pub struct Http {
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
     let swarm = args.swarm.resolve(output).await?;
-    let mut memory = swarm.cached_memory();
-    let mut node = swarm.client_options(&memory, args.device, output).await?;
-    memory.pin(&swarm, &node)?;
-    node.drafter = args.http.draft.load(&node.model, output)?;
-    let listen = args.listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-    let only_dials_out = args.listen.is_none() && !default_socket(&node.join).ip().is_loopback();
+    let mut swarms = vec![find(&swarm, args.device, &args.http.draft, output).await?];
+    let mut usage = usage(&url, &swarms[0].0.model.info().name);
+    for (way, number) in args.also.iter().zip(2..) {
+        let swarm = args.swarm.resolve_other(way, output).await?;
+        let (node, memory) = find(&swarm, args.device, &args.http.draft.without_model(), output)
+            .await
+            .with_context(|| format!("cannot serve swarm {number}, of --also"))?;
+        let name = &node.model.info().name;
+        ensure!(
+            swarms.iter().all(|(earlier, _)| earlier.model.info().name != *name),
+            BadInput(format!(
+                "two of the swarms run `{name}`; give --also one address of each further swarm"
+            ))
+        );
+        usage += &format!("Also        the model {name}, with its dashboard at {url}/swarms/{number}/\n");
+        swarms.push((node, memory));
+    }
     let mut signals = StopSignals::catch()?;
 
-    // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
+    let (mut nodes, mut remembering) = (Vec::new(), Vec::new());
+    for (mut node, memory) in swarms {
+        let member = become_member(&mut node, args.listen.filter(|_| nodes.is_empty())).await?;
+        if nodes.is_empty() {
+            output.event(&Event::listening(&member))?;
+        }
+        remembering.push(remember_peers(member, memory));
+        nodes.push(node);
+    }
+    let watch = Watch::start(&nodes[0])?;
+    let gateway = Gateway::start_with_others(listener, nodes.remove(0), nodes, args.http.options()).await?;
+    output.event(&Event::Ready { http: url })?;
+    output.text(usage)?;
+
+    let tell_gaps = async {
+        // That nobody reads its output is no reason to stop serving.
+        let _ = watch.tell_gaps(output).await;
+        std::future::pending().await
+    };
+    let mut remembering = join_all(remembering);
+    tokio::select! {
+        _ = &mut remembering => {}
+        () = tell_gaps => {}
+        () = signals.next() => {}
+    }
+    gateway.stop().await;
+    Ok(())
+}
+
+async fn find(
+    swarm: &Swarm,
+    device: DeviceFlag,
+    draft: &DraftFlag,
+    output: Output,
+) -> anyhow::Result<(NodeOptions, Memory)> {
+    let mut memory = swarm.cached_memory();
+    let mut node = swarm.client_options(&memory, device, output).await?;
+    memory.pin(swarm, &node)?;
+    node.drafter = draft.load(&node.model, output)?;
+    Ok((node, memory))
+}
+
+/// As a member that holds nothing, a gateway keeps in touch with the swarm even if those it joined by go.
+async fn become_member(node: &mut NodeOptions, listen: Option<SocketAddr>) -> anyhow::Result<Peer> {
+    let only_dials_out = listen.is_none() && !default_socket(&node.join).ip().is_loopback();
+    let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
     let mut member = NodeOptions { identity: Identity::random(), ..node.clone() };
     // If a named node has answered, no stranger is asked whether it can be dialed.
     if node.named().next() == node.join.first() {
@@ -95,34 +156,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let member =
         Peer::start(PeerOptions { listen, only_dials_out, ..PeerOptions::new(member, Holding::Any(0)) })
             .await?;
-    output.event(&Event::listening(&member))?;
     node.join.push(member.address().clone());
+    Ok(member)
+}
 
-    let usage = usage(&url, &node.model.info().name);
-    let watch = Watch::start(&node)?;
-    let gateway = Gateway::start(listener, node, args.http.options()).await?;
-    output.event(&Event::Ready { http: url })?;
-    output.text(usage)?;
-
-    let tell_gaps = async {
-        // That nobody reads its output is no reason to stop serving.
-        let _ = watch.tell_gaps(output).await;
-        std::future::pending().await
-    };
-    let remember_peers = async {
-        while let Some(report) = member.monitor().report().await {
-            memory.remember(&report.acquaintances);
-            tokio::time::sleep(REVIEW_EVERY).await;
-        }
-        std::future::pending().await
-    };
-    tokio::select! {
-        () = remember_peers => {}
-        () = tell_gaps => {}
-        () = signals.next() => {}
+async fn remember_peers(member: Peer, mut memory: Memory) {
+    while let Some(report) = member.monitor().report().await {
+        memory.remember(&report.acquaintances);
+        tokio::time::sleep(REVIEW_EVERY).await;
     }
-    gateway.stop().await;
-    Ok(())
+    std::future::pending().await
 }
 
 impl Http {

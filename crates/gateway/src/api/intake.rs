@@ -39,13 +39,9 @@ impl FromRequest<Arc<App>> for Fields {
 
     async fn from_request(mut request: Request, app: &Arc<App>) -> Result<Fields, ApiError> {
         let charge = request.extensions_mut().get_or_insert_with(|| app.budget.open()).clone();
-        let late =
-            |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "bad_input", "the body took too long to come");
-        let body = tokio::time::timeout(BODY_TIMEOUT, receive(request.into_body(), &charge))
-            .await
-            .map_err(late)??;
+        let body = receive_in_time(request.into_body(), &charge).await?;
 
-        let Lanes { small, with_schemas, large, .. } = &app.lanes;
+        let Lanes { small, with_schemas, large, .. } = &*app.lanes;
         let parse_in = async |lane: &Arc<Semaphore>| {
             let turn = lane.clone().acquire_owned().await.expect("a lane is never closed");
             Fields::parse(&body).map(|fields| fields.holding(turn))
@@ -66,6 +62,11 @@ impl FromRequest<Arc<App>> for Fields {
         charge.add(fields.iter().map(|(_, value)| count_values(value)).sum::<usize>() * VALUE_BYTES)?;
         Ok(fields)
     }
+}
+
+pub async fn receive_in_time(body: Body, charge: &Charge) -> Result<Vec<u8>, ApiError> {
+    let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "bad_input", "the body took too long to come");
+    tokio::time::timeout(BODY_TIMEOUT, receive(body, charge)).await.map_err(late)?
 }
 
 async fn receive(body: Body, charge: &Charge) -> Result<Vec<u8>, ApiError> {

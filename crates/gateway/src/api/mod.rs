@@ -17,6 +17,7 @@ mod messages;
 mod models;
 mod ollama;
 mod order;
+pub mod other_swarms;
 mod output;
 mod reply;
 mod responses;

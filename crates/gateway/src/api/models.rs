@@ -12,15 +12,16 @@ use crate::app::App;
 use crate::error::ApiError;
 
 pub async fn list(State(app): State<Arc<App>>) -> Json<Value> {
-    let model = app.client.model();
-    let (name, data) = (&model.info().name, [describe(model)]);
-    Json(json!({"object": "list", "data": data, "has_more": false, "first_id": name, "last_id": name}))
+    let data = Vec::from_iter(app.models().map(describe));
+    let (first, last) = (&data[0]["id"], &data[data.len() - 1]["id"]);
+    Json(json!({"object": "list", "data": data, "has_more": false, "first_id": first, "last_id": last}))
 }
 
 pub async fn retrieve(
     State(app): State<Arc<App>>,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
+    let app = app.other(&name).map_or(&app, |other| &other.app);
     app.served.check_name(&name)?;
     Ok(Json(describe(app.client.model())))
 }

@@ -47,8 +47,9 @@ pub struct SwarmFlags {
     private: Private,
 }
 
+/// An address or an invitation.
 #[derive(Clone)]
-enum WayIn {
+pub enum WayIn {
     Address(JoinTarget),
     /// It is read later, since clap would repeat a damaged one in its error.
     Invitation(String),
@@ -67,6 +68,19 @@ impl FromStr for WayIn {
 }
 
 impl Invited {
+    /// Another swarm, to which only those flags apply that do not name the first.
+    pub async fn resolve_other(&self, way: &WayIn, output: Output) -> anyhow::Result<Swarm> {
+        let flags = SwarmFlags {
+            join: vec![way.clone()],
+            nearby: false,
+            model: None,
+            weights: self.flags.weights.clone(),
+            no_gossip: self.flags.no_gossip,
+            private: Private { swarm_key: None },
+        };
+        flags.resolve(output).await
+    }
+
     pub async fn resolve(&self, output: Output) -> anyhow::Result<Swarm> {
         self.flags.resolve_with(self.invitation.clone().map(WayIn::Invitation), output).await
     }

@@ -24,7 +24,7 @@ use relay_net::{
 };
 use relay_protocol::Strategy;
 
-pub use self::flags::{Invited, SwarmFlags, WAYS_IN};
+pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
 pub use self::pin::Label;

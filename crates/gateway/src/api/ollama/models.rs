@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use relay_model::Sampling;
+use relay_model::{Model, Sampling};
 use serde_json::{Value, json};
 
 use crate::api::{Fields, order};
@@ -20,12 +20,16 @@ pub async fn version() -> Json<Value> {
 }
 
 pub async fn list(State(app): State<Arc<App>>) -> Json<Value> {
-    let (model, footprint) = (app.served.model.info(), app.served.model.footprint());
+    Json(json!({"models": Vec::from_iter(app.models().map(describe))}))
+}
+
+fn describe(model: &Model) -> Value {
+    let (model, footprint) = (model.info(), model.footprint());
     let digest = model.manifest.map_or_else(|| blake3::hash(model.name.as_bytes()), blake3::Hash::from);
-    Json(json!({"models": [{
+    json!({
         "name": model.name, "model": model.name, "modified_at": NO_DATE, "digest": digest.to_string(),
         "size": footprint.ends + footprint.block * u64::from(model.blocks), "context_length": model.context, "details": details(),
-    }]}))
+    })
 }
 
 pub async fn show(State(app): State<Arc<App>>, mut fields: Fields) -> Result<Json<Value>, ApiError> {
