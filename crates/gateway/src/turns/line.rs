@@ -194,7 +194,8 @@ impl Line {
         match party.is_spare {
             false if !self.is_shared => true,
             _ if self.parties.values().any(goes_before) => false,
-            false if party.signals.len() <= FEW => true,
+            // Another key's prompt may take minutes.
+            false if party.signals.len() <= FEW || party.at(Stage::Starting).is_empty() => true,
             true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
             _ => {
                 let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
@@ -263,14 +264,23 @@ mod tests {
         let bob = join(&mut line, &Account::new("bob"), false, 100);
         assert_eq!([started(&alice), started(&bob)], [16, FEW]);
         run(&mut line, &alice[8..16]);
-        assert_eq!([started(&alice), started(&bob)], [16, 16]);
+        assert_eq!([started(&alice), started(&bob)], [17, 15]);
 
         // A swarm that slows down gets one prompt for each peer.
-        for place in bob[..16].chunks(1) {
+        for place in bob[..15].chunks(1) {
             tokio::time::advance(Duration::from_secs(2)).await;
             run(&mut line, place);
         }
-        assert_eq!([started(&alice), started(&bob)], [17, 17]);
+        assert_eq!([started(&alice), started(&bob)], [17, 16]);
+    }
+
+    #[test]
+    fn no_prompt_of_another_key_stops_a_crowd() {
+        let mut line = shared();
+        let _long = [(); 2].map(|()| line.join(&Account::new("bob"), false, 100_000));
+        let alice = join(&mut line, &Account::new("alice"), false, 100);
+        run(&mut line, &alice[..FEW]);
+        assert_eq!(started(&alice), FEW + 1);
     }
 
     #[test]
