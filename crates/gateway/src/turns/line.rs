@@ -264,14 +264,14 @@ mod tests {
         let bob = join(&mut line, &Account::new("bob"), false, 100);
         assert_eq!([started(&alice), started(&bob)], [16, FEW]);
         run(&mut line, &alice[8..16]);
-        assert_eq!([started(&alice), started(&bob)], [17, 15]);
+        assert_eq!([started(&alice), started(&bob)], [17, 16]);
 
         // A swarm that slows down gets one prompt for each peer.
-        for place in bob[..15].chunks(1) {
+        for place in bob[..16].chunks(1) {
             tokio::time::advance(Duration::from_secs(2)).await;
             run(&mut line, place);
         }
-        assert_eq!([started(&alice), started(&bob)], [17, 16]);
+        assert_eq!([started(&alice), started(&bob)], [17, 17]);
     }
 
     #[test]
