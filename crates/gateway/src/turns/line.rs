@@ -16,6 +16,8 @@ use crate::keys::Account;
 
 /// A key with no more sessions than this is a person or an agent, and they start at once.
 const FEW: usize = 4;
+/// Peers let a prompt pass those that are so many times as long, which may take minutes.
+const FAR_LONGER: usize = 32;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
 const COURTESY: Duration = Duration::from_secs(10);
 
@@ -194,12 +196,12 @@ impl Line {
         match party.is_spare {
             false if !self.is_shared => true,
             _ if self.parties.values().any(goes_before) => false,
-            // Another key's prompt may take minutes.
-            false if party.signals.len() <= FEW || party.at(Stage::Starting).is_empty() => true,
+            false if party.signals.len() <= FEW => true,
             true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
             _ => {
+                let next = party.at(Stage::Waiting).values().next().unwrap_or(&0);
                 let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
-                let with_next = starting.chain(party.at(Stage::Waiting).values().next());
+                let with_next = starting.filter(|&&tokens| tokens <= FAR_LONGER * next).chain([next]);
                 let prompts = with_next.clone().count();
                 prompts <= self.capacity.peers.max(1) || self.throughput.covers(prompts, with_next.sum())
             }
@@ -264,7 +266,7 @@ mod tests {
         let bob = join(&mut line, &Account::new("bob"), false, 100);
         assert_eq!([started(&alice), started(&bob)], [16, FEW]);
         run(&mut line, &alice[8..16]);
-        assert_eq!([started(&alice), started(&bob)], [17, 16]);
+        assert_eq!([started(&alice), started(&bob)], [16, 16]);
 
         // A swarm that slows down gets one prompt for each peer.
         for place in bob[..16].chunks(1) {
@@ -275,12 +277,12 @@ mod tests {
     }
 
     #[test]
-    fn no_prompt_of_another_key_stops_a_crowd() {
+    fn far_longer_prompts_stop_no_crowd() {
         let mut line = shared();
         let _long = [(); 2].map(|()| line.join(&Account::new("bob"), false, 100_000));
         let alice = join(&mut line, &Account::new("alice"), false, 100);
         run(&mut line, &alice[..FEW]);
-        assert_eq!(started(&alice), FEW + 1);
+        assert_eq!(started(&alice), 2 * FEW);
     }
 
     #[test]
