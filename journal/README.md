@@ -23,6 +23,7 @@ Read these first, in this order.
 | | decided |
 | --- | --- |
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
+| [thin-links](thin-links.md) | a peer learns its uplink from the queue that all its packets share; a client keeps a small window of bulk for a thin peer |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
@@ -46,6 +47,7 @@ Read these first, in this order.
 | [membership-and-cuts](membership-and-cuts.md) | old reports of failure do not cross a healed cut; near contacts in other shards |
 | [coming-back](coming-back.md) | a peer returns with its clock set back, or at another address |
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
+| [tours](tours.md) | the status and the dashboard read one peer of each shard |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [seams](seams.md) | spans begin and end on an uneven grid |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |

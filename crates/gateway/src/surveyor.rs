@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use relay_net::Client;
-use relay_protocol::{Advert, PeerState};
+use relay_protocol::{Advert, Listing, PeerState};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -13,6 +13,8 @@ use crate::turns::Capacity;
 /// The rest between two surveys. It grows with their size, so that watching costs a large swarm no more.
 const LEAST_REST: Duration = Duration::from_millis(500);
 const REST_A_PEER: Duration = Duration::from_millis(5);
+/// For a full shard. The client itself spaces out its reading of the other shards.
+const LONGEST_REST: Duration = Duration::from_secs(5);
 /// The further rest while nobody looks.
 const UNWATCHED_REST: Duration = Duration::from_secs(30);
 /// A survey is current for its rest, and for this much longer, in which the next one is usually done.
@@ -24,23 +26,23 @@ pub struct Surveyor {
 }
 
 struct Survey {
-    adverts: Vec<Arc<Advert>>,
+    listing: Listing,
     capacity: Capacity,
     ended: Instant,
 }
 
 impl Survey {
     async fn take(client: &Client) -> Survey {
-        let adverts = client.survey().await;
+        let listing = client.list_swarm().await;
         Survey {
-            capacity: Capacity::of(&adverts, client.model().info().blocks),
-            adverts,
+            capacity: Capacity::of(&listing.adverts, client.model().info().blocks),
+            listing,
             ended: Instant::now(),
         }
     }
 
     fn rest(&self) -> Duration {
-        LEAST_REST + REST_A_PEER * self.adverts.len() as u32
+        LONGEST_REST.min(LEAST_REST + REST_A_PEER * self.listing.adverts.len() as u32)
     }
 }
 
@@ -64,7 +66,7 @@ impl Surveyor {
     /// The peers that hold or load blocks, in order of those, as last seen.
     pub fn peers(&self) -> Vec<Arc<Advert>> {
         self.looked.notify_one();
-        let mut adverts = self.latest.borrow().adverts.clone();
+        let mut adverts = self.latest.borrow().listing.adverts.clone();
         adverts.retain(|advert| !advert.span.is_empty());
         adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
         adverts
@@ -76,6 +78,11 @@ impl Surveyor {
         let (asked, mut latest) = (Instant::now(), self.latest.clone());
         let _ = latest.wait_for(|survey| asked < survey.ended + survey.rest() + CURRENT_BEYOND_REST).await;
         self.peers()
+    }
+
+    /// Whether some shard did not answer the last survey.
+    pub fn is_partial(&self) -> bool {
+        self.latest.borrow().listing.is_partial
     }
 
     /// As last seen.
