@@ -13,17 +13,17 @@ const BACK: NodeId = node(3);
 const DEAF: NodeId = node(4);
 const SPARE: NodeId = node(5);
 
-/// Until its hop is lost the standby says that it has so many `rows`, and from then on that it has none.
-fn fail_over_to_a_standby_that_claimed(rows: u32) {
+/// Until its hop is lost the standby says that it has so many `rows`, and from then on so many `later`. Without those it answers only pings.
+fn fail_over_to_a_standby_that_claimed(rows: u32, later: Option<u32>) {
     let peers = [(FRONT, 0, 4, 1.0), (BACK, 4, 8, 1.0), (DEAF, 4, 8, 3.0), (SPARE, 4, 8, 4.0)];
     let mut watch =
         Watch::new(peers.map(|(id, start, end, ms)| Bench::costing(id, Span::new(start, end), ms)));
     // So far away that the next poll comes before an answer is overdue.
     watch.swarm.latency = Duration::from_millis(300);
-    let claiming = |rows| {
+    let claiming = |rows: Option<u32>| {
         move |mut it: Envelope| {
             if let (DEAF, Message::Status(status)) = (it.from, &mut it.message) {
-                (status.received, status.computed) = (rows, rows);
+                (status.received, status.computed) = (rows?, rows?);
             }
             Some(it).filter(|it| it.to != DEAF || it.message.kind() != Kind::Replay)
         }
@@ -33,24 +33,33 @@ fn fail_over_to_a_standby_that_claimed(rows: u32) {
     watch.run_until(|it| it.tokens == 1);
     watch.introduce(&[DEAF]);
     while watch.tokens < 15 {
-        watch.step(claiming(rows));
+        watch.step(claiming(Some(rows)));
     }
     assert!(watch.route == [FRONT, BACK] && watch.opened(DEAF).is_some(), "it has no standby");
     watch.introduce(&[SPARE]);
     watch.lose(&[BACK]);
     while !watch.is_done() {
-        watch.step(claiming(0));
+        watch.step(claiming(later));
     }
+    assert!(watch.longest_wait <= Duration::from_secs(10), "it waited for {:?}", watch.longest_wait);
 }
 
 #[test]
 fn a_session_leaves_a_standby_that_admits_to_having_no_rows() {
-    fail_over_to_a_standby_that_claimed(0);
+    fail_over_to_a_standby_that_claimed(0, Some(0));
 }
 
-// Known issue: journal/bugs/k18-a-standby-overstates-its-rows.md
 #[test]
-#[should_panic(expected = "the session is stuck")]
 fn a_session_leaves_a_standby_that_had_claimed_more_rows_than_it_has() {
-    fail_over_to_a_standby_that_claimed(400);
+    fail_over_to_a_standby_that_claimed(400, Some(0));
+}
+
+#[test]
+fn a_session_leaves_a_standby_that_goes_on_claiming_them() {
+    fail_over_to_a_standby_that_claimed(400, Some(400));
+}
+
+#[test]
+fn a_session_leaves_a_standby_that_answers_only_pings_once_it_is_called_on() {
+    fail_over_to_a_standby_that_claimed(400, None);
 }

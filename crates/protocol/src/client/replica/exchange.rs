@@ -10,6 +10,8 @@ pub(in crate::client) struct Exchange {
     state: State,
     /// How often the spec has been repeated for want of an answer.
     repeats: u32,
+    /// When the first spec went out since the last status or repeat. Polls and changes do not put its answer off.
+    owed_since: Option<Time>,
     /// The spec should go out again, changed or not.
     is_due: bool,
     /// It has been told to leave a source, and has not answered since.
@@ -98,6 +100,11 @@ impl Exchange {
         if let State::Asked(sent) = self.state { Some(sent) } else { None }
     }
 
+    /// Since when a status has been owed, if the latest spec is unanswered.
+    pub(super) fn owed_since(&self) -> Option<Time> {
+        self.unanswered().map(|sent| self.owed_since.unwrap_or(sent.at))
+    }
+
     fn answered(&self) -> Option<Sent> {
         if let State::Answered(sent) = self.state { Some(sent) } else { None }
     }
@@ -127,6 +134,7 @@ impl Exchange {
 
     pub(super) fn on_sent(&mut self, sent: Sent, was_overdue: bool) {
         self.repeats += u32::from(was_overdue);
+        self.owed_since = self.owed_since.filter(|_| !was_overdue).or(Some(sent.at));
         let old_source = self.last().and_then(|last| last.wiring.source);
         self.is_leaving_source |= old_source.is_some() && old_source != sent.wiring.source;
         if self.last().is_none_or(|last| last.wiring != sent.wiring) {
@@ -160,7 +168,7 @@ impl Exchange {
             (self.state, self.is_leaving_source) = (State::Answered(sent), false);
             self.earliest = None;
         }
-        (self.heard, self.repeats) = (serial, 0);
+        (self.heard, self.repeats, self.owed_since) = (serial, 0, None);
         Some((reply, sent))
     }
 }

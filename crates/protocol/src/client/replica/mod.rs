@@ -335,7 +335,7 @@ impl Replica {
 
     /// When to send its spec again, if that is unanswered although the peer is not suspected.
     pub fn retry_at(&self, shared: &Shared) -> Option<Time> {
-        self.exchange.unanswered().map(|sent| sent.at + 2 * shared.timeout(sent.at, &self.advert))
+        self.exchange.owed_since().map(|since| since + 2 * shared.timeout(since, &self.advert))
     }
 
     fn is_overdue(&self, now: Time, shared: &Shared) -> bool {
