@@ -177,10 +177,15 @@ impl Pipeline {
     fn on_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
         let (epoch, length) = (status.id.epoch, progress.length());
         let replica = self.replicas.get(epoch).expect("just seen");
+        let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         if replica.is_retraction(status) {
+            // The answer to the latest spec cannot be late, so one of the two figures was false.
+            if asked.is_some() {
+                replica.close(now, shared, false);
+                self.on_refused(now, shared, progress, epoch, Refusal::NotHeld);
+            }
             return;
         }
-        let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
         if replica.tap.is_some() && !status.has_tap {
             self.standbys.on_missing(now);
