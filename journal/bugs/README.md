@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 33
+## Open: 32
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
@@ -23,7 +23,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14f. A hole is still told late on the worst links](k14f-holes-on-the-worst-links.md)
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
-- [K18. A standby that overstates its rows can hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
@@ -36,9 +36,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
-- [W2b. After a loss, the room that was kept can be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 
-## Fixed: 327
+## Fixed: 329
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -205,6 +204,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
+- [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
 - [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
 - [L1c. Peers of unequal sizes could miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
@@ -361,6 +361,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)
 - [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
+- [W2b. After a loss, the room that was kept could be in scraps too small for a session](w2b-the-room-that-is-left-is-in-scraps.md)
 - [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
 - [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
 - [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)

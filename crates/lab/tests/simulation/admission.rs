@@ -6,7 +6,7 @@ use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 use relay_lab::world::Session;
 
-use crate::known_issues::{Run, runs, runs_of_seeds};
+use crate::known_issues::{Run, runs, runs_of_seeds, waits};
 use crate::story::Story;
 
 #[test]
@@ -181,4 +181,29 @@ fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
             assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
         }
     }
+}
+
+fn nobody_starves(world: &str, seeds: usize) {
+    for history in runs(world).take(seeds).map(Run::finish) {
+        let longest_ms =
+            history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
+        assert!(longest_ms <= 10_000, "an admitted session starved for {longest_ms} ms");
+    }
+}
+
+#[test]
+fn the_holders_that_are_left_have_room_for_each_whole_session() {
+    let world = include_str!("worlds/scraps.toml");
+    nobody_starves(world, 10);
+    nobody_starves(&world.replace("up_mbit = 20", "up_mbit = 1000"), 10);
+}
+
+#[test]
+fn so_they_have_where_sessions_came_all_at_once_or_differ_in_length() {
+    let world = include_str!("worlds/scraps.toml").replace("up_mbit = 20", "up_mbit = 1000");
+    let world = world.replace("measure_s = 260", "measure_s = 140");
+    let burst = world.replace("for_s = 100", "for_s = 5").replace("down_mbit = 100", "down_mbit = 1000");
+    nobody_starves(&burst, 2);
+    let world = world.replace("2000, sigma = 0, max = 2000", "1500, sigma = 0.5, max = 3000");
+    nobody_starves(&world.replace("sessions = 35", "sessions = 45"), 3);
 }

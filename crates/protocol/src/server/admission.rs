@@ -9,6 +9,7 @@ use relay_model::PAGE_POSITIONS;
 
 use super::grant::Growth;
 use super::kv_store::{Ignore, KvStore};
+use super::places::{Places, Prospect};
 use super::reserve::LEAST_RESERVE;
 use crate::limits::{NEWCOMER_QUEUE, STARVING_LEASE};
 use crate::time::to_ms;
@@ -22,6 +23,7 @@ const BEARABLE_QUEUE: f32 = 2.0;
 pub(super) struct Admission {
     capacity: u32,
     pub reserve_share: f32,
+    pub places: Places,
     /// The highest rank first.
     starving: Vec<Waiter>,
 }
@@ -57,7 +59,7 @@ impl Applicant {
 
 impl Admission {
     pub fn new(capacity: u32) -> Admission {
-        Admission { capacity, reserve_share: LEAST_RESERVE, starving: Vec::new() }
+        Admission { capacity, reserve_share: LEAST_RESERVE, places: Places::default(), starving: Vec::new() }
     }
 
     pub fn check<K: Copy + Ord + std::hash::Hash>(
@@ -82,13 +84,22 @@ impl Admission {
         let growth = Growth::from(demand);
         // A claim of a row or two takes a whole page, and so would be a cheap way to push a stalled session out.
         let may_displace = is_repair && demand.expected_length > PAGE_POSITIONS;
+        let (cache, length) = (self.capacity.into(), store.charge(growth.end).into());
+        let fits = |(block, used): (u16, u64), lately_used: u64| match is_repair {
+            // Alone, a session leaves nobody short, so it may take the reserve too.
+            false if used <= length => used <= cache,
+            false if !applicant.is_continued => {
+                let (reserve_share, most) = (self.reserve_share, used.max(lately_used + length));
+                let own = Prospect { block, cache, used: most, reserve_share, length };
+                used + kept <= cache && self.places.suffice(own)
+            }
+            _ => used + kept <= cache,
+        };
         let full_blocks = |unstarted| {
             let ignore = Ignore { stalled_below: if may_displace { demand.rank } else { 0 }, unstarted };
-            // Alone, a session leaves nobody short, so it may take the reserve too.
-            let kept = |peak| if !is_repair && peak <= store.charge(growth.end).into() { 0 } else { kept };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
-            let mut full =
-                peaks.filter(|&(_, peak)| peak + kept(peak) > self.capacity.into()).map(|(block, _)| block);
+            let lately_used = if unstarted { 0 } else { self.places.lately_used() };
+            let mut full = peaks.filter(|&it| !fits(it, lately_used)).map(|(block, _)| block);
             full.next().map(|first| Span::new(first, full.next_back().unwrap_or(first) + 1))
         };
         if full_blocks(false).is_some() {

@@ -20,9 +20,9 @@ const MOST_SPARED: f32 = 2.0;
 /// A herd's replays never spread evenly, so only this share of the holders' spare rate is counted on.
 const USABLE_RATE: f32 = 0.5;
 /// Anybody can invent adverts, so a reserve beyond this share must be borne out by holders that have proved their blocks.
-const MOST_ON_HEARSAY: f32 = 0.25;
+pub(super) const MOST_ON_HEARSAY: f32 = 0.25;
 /// With fewer other holders than this, the proven ones alone would call for a larger reserve than the swarm needs.
-const ENOUGH_PROVEN: usize = 4;
+pub(super) const ENOUGH_PROVEN: usize = 4;
 
 /// What a peer keeps free.
 pub(super) struct Reserve {

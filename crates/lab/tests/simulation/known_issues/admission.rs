@@ -65,16 +65,3 @@ fn an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away() {
         run.must_not(Breach::Refusals, "an idle swarm refused");
     }
 }
-
-// Known issue: journal/bugs/w2b-the-room-that-is-left-is-in-scraps.md
-#[test]
-#[should_panic(expected = "an admitted session starved")]
-fn the_holders_that_are_left_have_room_for_each_whole_session() {
-    let world = include_str!("../worlds/scraps.toml");
-    let quick_links = world.replace("up_mbit = 20", "up_mbit = 1000");
-    for history in runs(world).take(10).chain(runs(&quick_links).take(10)).map(Run::finish) {
-        let longest_ms =
-            history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
-        assert!(longest_ms <= 10_000, "an admitted session starved for {longest_ms} ms");
-    }
-}
