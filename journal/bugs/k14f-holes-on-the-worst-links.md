@@ -21,8 +21,20 @@ For distant holders, the five round trips were cut to 4.5 s once a block's holde
 | the same, but two are spared, with `real_transport` | 40 | 0 | 0 to 1 |
 | the same at 1.5 s | 40 | 0 | 8 to 160 |
 
-Beyond some distance a notice cannot be both true and in time. Other holders are asked 2 s into a wait, and one that must be dialed answers after three round trips. With round trips of a second that is at 5 s, and
-until then a live holder cannot be told from a dead one. Asking sooner would have each slow token dial holders. The session is told `repairing` meanwhile.
+Four round trips in place of five, once a block's holders have all missed, make the same trade. In the test's world late notices went from 8 to none on 30 seeds. With 12 holders of which one is spared,
+and `real_transport`, false ones went from 2 to 4 where all nodes are 900 ms apart, from 1 to 8 at 1 s, and from 2 to 5 at 1.1 s, on 30 seeds each.
+
+**Arithmetic forces it.** A live holder cannot be told from a dead one until it could have answered. With round trips of up to *R*, that is at best:
+
+| from the loss until | takes |
+| --- | --- |
+| the last token has reached the client | *R*/2 or more |
+| its question to the lost hop has gone unanswered | *R* |
+| another holder has been dialed, and could have answered | 3 *R* |
+| in all | **4.5 *R***, and the time for which the next token is not yet overdue |
+
+That is over 5 s from *R* = 1.11 s on, and the test's round trips reach 1.12 s. Where a token itself takes a second, it is so from 0.9 s on. Today's rule takes 5.5 *R*, one round trip more, which is its margin
+for estimates of *R*. Dialing at the first overdue token would save another, but every slow token would then dial holders, and the limit would only move to 1.4 s. The session is told `repairing` meanwhile.
 
 **Test.** `a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
 `so_is_one_behind_a_thin_downlink_on_real_connections` in `crates/lab/tests/simulation/notices.rs`, and a unit test in `coverage/watch.rs`.
@@ -31,4 +43,4 @@ until then a live holder cannot be told from a dead one. Asking sooner would hav
 
 **Cost.** None.
 
-**Known issue.** Where all holders are a second or more away, `no_holder` comes only five round trips after the last holder has gone, which is later than 5 s.
+**Known issue.** Where all holders are most of a second away, `no_holder` can come later than 5 s. It takes five round trips from the last token, since other holders must be dialed first.
