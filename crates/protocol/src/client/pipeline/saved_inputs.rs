@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use super::replicas::{Hop, Replicas};
-use crate::Footprint;
 use crate::activation_log::ActivationLog;
 use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::{DOWNLINK_SHARE, Shared};
 use crate::config::transfer_ms;
 use crate::health::herd_size;
+use crate::{Coordinates, Footprint};
 
 /// A boundary is not saved if the client would take this many times longer to replay it than peers to compute it again. The
 /// copies would only fill a thin downlink, in front of the answers that the client waits for.
@@ -117,6 +117,11 @@ pub(super) fn is_quicker_from_client(
     saved: u32,
     length: u32,
 ) -> bool {
+    // Either connection has carried no bulk yet, and from another region its slow start takes longer than most replays do.
+    let round_trips = shared.cost_model.slow_start_round_trips(saved as f32);
+    let slow_start_ms = |from: Option<_>| {
+        from.map_or(0.0, |_| round_trips * Coordinates::far_ms(from, replica.advert.coordinates))
+    };
     let source_ms = source.map_or(f32::INFINITY, |source| {
         let load = shared.cost_model.load(&source.advert);
         let prediction = shared.cost_model.predict(&source.advert, length, 0.0);
@@ -127,17 +132,18 @@ pub(super) fn is_quicker_from_client(
         let catch_up_ms = saved.saturating_sub(source.progress(length).1) as f32 * row_ms;
         let path_ms =
             shared.cost_model.far_paths.row_ms(source.advert.coordinates, replica.advert.coordinates);
-        saved as f32 * (herd * prediction.row_send + path_ms) + load.uplink_queue_ms + catch_up_ms
+        let start_ms = load.uplink_queue_ms + catch_up_ms + slow_start_ms(source.advert.coordinates);
+        saved as f32 * (herd * prediction.row_send + path_ms) + start_ms
     });
     let own_row_ms = shared.own_row_ms() + shared.path_row_ms(&replica.advert);
-    saved as f32 * own_row_ms <= source_ms
+    saved as f32 * own_row_ms + slow_start_ms(shared.discovery.membership().coordinates()) <= source_ms
 }
 
 #[cfg(test)]
 mod tests {
     use crate::client::pipeline::testing::*;
     use crate::outbox::Outbox;
-    use crate::{Link, NodeConfig};
+    use crate::{Advert, Coordinates, Link, NodeConfig};
 
     impl Rig {
         fn copied(&mut self) -> Vec<u16> {
@@ -154,6 +160,19 @@ mod tests {
             rig.copied()
         });
         assert_eq!(copied, [vec![BACK.start], vec![]]);
+    }
+
+    #[test]
+    fn a_far_client_leaves_a_short_replay_to_a_source_that_is_near_its_reader() {
+        let is_quicker = [0.0, 200.0].map(|ms| {
+            let place = |ms| Some(Coordinates { point: [ms, 0.0, 0.0], height: 10.0 });
+            let adverts = [(1, FRONT, 200.0 + ms), (2, BACK, 200.0)]
+                .map(|(name, span, ms)| Advert { coordinates: place(ms), ..holder(name, span) });
+            let Rig { shared, pipeline } = Rig::new(adverts, &[1, 2]);
+            let hops = Vec::from_iter(pipeline.replicas());
+            [Some(hops[0]), None].map(|it| super::is_quicker_from_client(&shared, it, hops[1], 50, LENGTH))
+        });
+        assert_eq!(is_quicker, [[false, true], [true, true]]);
     }
 
     #[test]
