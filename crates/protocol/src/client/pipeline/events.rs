@@ -52,7 +52,7 @@ impl Pipeline {
             Message::Inputs { serial, rows, .. } => {
                 self.replicas.get_mut(id.epoch).expect("just seen").vouching.on_confirmed(*serial, rows.start)
             }
-            Message::Alarm { silent, .. } => self.on_alarm(now, shared, id.epoch, *silent),
+            Message::Alarm { silent, .. } => self.on_alarm(now, shared, progress, id.epoch, *silent),
             Message::Refused { reason, .. } => {
                 // A later spec that is still on its way would open the replica after all, with nobody to close it.
                 if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {
@@ -61,17 +61,6 @@ impl Pipeline {
                 self.on_refused(now, shared, progress, id.epoch, *reason);
             }
             _ => {}
-        }
-    }
-
-    /// The peer of the replica `epoch` says that its neighbour is `silent`. Only the client's own question can make that a suspect.
-    fn on_alarm(&self, now: Time, shared: &mut Shared, epoch: u32, silent: NodeId) {
-        let reporter = self.replicas.get(epoch).expect("just seen");
-        let is_neighbour =
-            |it: &&Replica| reporter.source() == Some(it.id.epoch) || it.source() == Some(epoch);
-        let neighbour = self.replicas.iter().filter(is_neighbour).find(|it| it.peer() == silent);
-        if let Some(neighbour) = neighbour.filter(|_| shared.heeds_alarm(now, reporter.peer(), silent)) {
-            shared.ping(now, &neighbour.advert);
         }
     }
 

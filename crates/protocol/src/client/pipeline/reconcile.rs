@@ -139,6 +139,7 @@ impl Pipeline {
     fn poll(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (waited, length) = (now - progress.waiting_since, progress.length());
         shared.budget.on_polls(now, self.replicas.working(shared).count());
+        self.hasten_verdicts(now, shared, progress);
         let active = || self.replicas.iter().filter(|replica| replica.is_active());
         let report = |it: &Replica| Report {
             epoch: it.id.epoch,

@@ -73,6 +73,8 @@ pub(super) struct Replica {
     pub bridge: Option<Bridge>,
     /// The epoch of its source, if it last said that it awaits an answer from that.
     pub silent_source: Option<u32>,
+    /// When a neighbour last said that its peer is silent.
+    pub alarmed_at: Option<Time>,
     pub readers: Readers,
     pub delays: Delays,
 }
@@ -166,6 +168,7 @@ impl Replica {
             feeder: Feeder::new(span.start == 0),
             bridge: None,
             silent_source: None,
+            alarmed_at: None,
             readers: Readers::default(),
             delays: Delays::default(),
         }
