@@ -2,7 +2,7 @@
 
 use super::Pipeline;
 use crate::client::progress::Progress;
-use crate::client::replica::{Purpose, Replica};
+use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::{NodeId, Time};
 
@@ -24,23 +24,18 @@ impl Pipeline {
             return;
         };
         shared.ping(now, &neighbour.advert);
-        if neighbour.purpose == Purpose::Route {
-            // A standby that is silent too is then known to be by the time that it would be called on.
-            let is_heir = |it: &&Replica| it.purpose == Purpose::Standby && it.span.overlaps(neighbour.span);
-            self.replicas.iter().filter(is_heir).for_each(|heir| shared.ping(now, &heir.advert));
-        }
         self.replicas.iter_mut().filter(|it| it.peer() == silent).for_each(|it| it.alarmed_at = Some(now));
         self.hasten_verdicts(now, shared, progress);
     }
 
-    /// A deadline allows for rows ahead of the answer. A hop is sending none if its neighbour gets none, and the token is overdue too.
+    /// A deadline allows for the queues that a hop's answers have met. It has none if its neighbour gets no rows, and the token is overdue too.
     pub(super) fn hasten_verdicts(&self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         if progress.delivered == 0 || progress.overdue_at.is_none_or(|at| now < at) {
             return;
         }
         for hop in self.replicas.hops().flatten() {
             if hop.alarmed_at > shared.detector.last_answer(hop.peer()) {
-                shared.detector.expect_no_queue(hop.peer(), shared.slow_start.answer_round_trips(hop.peer()));
+                shared.detector.expect_least_round_trip(hop.peer());
             }
         }
     }
@@ -51,19 +46,18 @@ mod tests {
     use super::*;
     use crate::client::pipeline::testing::*;
 
-    /// Whether a hop is a suspect 400 ms after an alarm. It is 200 ms away, has a standby, and has been asked to send the client bulk.
+    /// Whether a hop is a suspect 400 ms after an alarm. It is 200 ms away, and one of its answers has taken 700.
     fn is_suspect(is_overdue: bool, has_sent_rows: bool) -> bool {
-        let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, FRONT)], &[1, 2]);
+        let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, BACK)], &[1, 2]);
+        // Or else the client would save its outputs, and allow for their slow start.
         rig.cover(&[3]);
         rig.send_specs();
         let (epoch, Rig { mut shared, mut pipeline }) = (rig.replica(2).id.epoch, rig);
-        for (asked, name) in [0, 400].into_iter().flat_map(|ms| (1..=3).map(move |name| (ms, name))) {
-            shared.on_answer(at(asked + 200), id(name), Some(at(asked)));
+        for (asked, answered) in [(0, 200), (200, 900)] {
+            shared.on_answer(at(answered), id(1), Some(at(asked)));
         }
-        shared.slow_start.expect_bulk(id(1), at(10_000));
         let progress = Progress { overdue_at: Some(at(if is_overdue { 1100 } else { 1500 })), ..progress() };
         pipeline.on_alarm(at(1000), &mut shared, &progress, epoch, id(1));
-        assert_eq!([1, 2, 3].map(|name| shared.detector.is_expecting(id(name))), [true, false, true]);
         if has_sent_rows {
             shared.detector.on_rows(at(1050), id(1));
         }
