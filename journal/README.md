@@ -25,6 +25,8 @@ Read these first, in this order.
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
+| [repair-tail](repair-tail.md) | what the slowest repairs wait for, and why replays are not striped |
+| [outdated](outdated.md) | seven older ways to survive a loss, each taken out alone and put back |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |

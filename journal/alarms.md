@@ -72,7 +72,7 @@ Seeds from 11 on, which were not used for tuning, with the real transport. Each 
 **Full swarms gain nothing in their tail, and may lose.** Their long waits are cold and filling copies, and those of over 5 s rose on four of the six seeds of `chats`. With alarms alone they were 72 again (and 5,077, 1,216 and 0 over 1, 2 and 10 s, with 345 brief suspicions), so if it is not chance it comes from the deadlines or from replacing slowed standbys.
 Brief suspicions rose by a quarter to a half. All these runs had a first form of estimate 3, which took excused time off the first answer and so could set a shorter deadline than today's.
 
-Peers that forge taps, copies or alarms gave no verified session a wrong token, in 400 seeds of `relay lab fuzz --forge` each. Forged copies left two sessions [stuck](bugs/k18-a-standby-overstates-its-rows.md), and no other seed failed.
+Peers that forge taps, copies or alarms gave no verified session a wrong token, in 400 seeds of `relay lab fuzz --forge` each. Forged copies left two sessions [stuck](bugs/k18-a-standby-overstates-its-rows.md), which has been mended, and no other seed failed.
 
 ## Options
 
