@@ -57,7 +57,7 @@ impl Pipeline {
             Message::Inputs { serial, rows, .. } => {
                 self.replicas.get_mut(id.epoch).expect("just seen").vouching.on_confirmed(*serial, rows.start)
             }
-            Message::Alarm { silent, .. } => self.on_alarm(now, shared, id.epoch, *silent),
+            Message::Alarm { silent, .. } => self.on_alarm(now, shared, progress, id.epoch, *silent),
             Message::Refused { reason, .. } => {
                 // A later spec that is still on its way would open the replica after all, with nobody to close it.
                 if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {
@@ -66,17 +66,6 @@ impl Pipeline {
                 self.on_refused(now, shared, progress, id.epoch, *reason);
             }
             _ => {}
-        }
-    }
-
-    /// The peer of the replica `epoch` says that its neighbour is `silent`. Only the client's own question can make that a suspect.
-    fn on_alarm(&self, now: Time, shared: &mut Shared, epoch: u32, silent: NodeId) {
-        let reporter = self.replicas.get(epoch).expect("just seen");
-        let is_neighbour =
-            |it: &&Replica| reporter.source() == Some(it.id.epoch) || it.source() == Some(epoch);
-        let neighbour = self.replicas.iter().filter(is_neighbour).find(|it| it.peer() == silent);
-        if let Some(neighbour) = neighbour.filter(|_| shared.heeds_alarm(now, reporter.peer(), silent)) {
-            shared.ping(now, &neighbour.advert);
         }
     }
 
@@ -182,14 +171,19 @@ impl Pipeline {
     fn on_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
         let (epoch, length) = (status.id.epoch, progress.length());
         let replica = self.replicas.get(epoch).expect("just seen");
+        let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         if replica.is_retraction(status) {
+            // The answer to the latest spec cannot be late, so one of the two figures was false.
+            if asked.is_some() {
+                replica.close(now, shared, false);
+                self.on_refused(now, shared, progress, epoch, Refusal::NotHeld);
+            }
             return;
         }
         if replica.unfinished_recording().is_some() && !status.has_tap {
             replica.close(now, shared, false);
             return self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
         }
-        let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
         if replica.tap.is_some() && !status.has_tap {
             self.standbys.on_missing(now);

@@ -79,6 +79,8 @@ pub(super) struct Replica {
     pub bridge: Option<Bridge>,
     /// The epoch of its source, if it last said that it awaits an answer from that.
     pub silent_source: Option<u32>,
+    /// When a neighbour last said that its peer is silent.
+    pub alarmed_at: Option<Time>,
     pub readers: Readers,
     pub delays: Delays,
 }
@@ -174,6 +176,7 @@ impl Replica {
             feeder: Feeder::new(span.start == 0),
             bridge: None,
             silent_source: None,
+            alarmed_at: None,
             readers: Readers::default(),
             delays: Delays::default(),
         }
@@ -344,8 +347,8 @@ impl Replica {
     /// When to send its spec again, if that is unanswered although the peer is not suspected.
     pub fn retry_at(&self, shared: &Shared) -> Option<Time> {
         self.exchange
-            .unanswered()
-            .map(|sent| sent.at.max(self.posted) + 2 * shared.timeout(sent.at, &self.advert))
+            .owed_since()
+            .map(|since| since.max(self.posted) + 2 * shared.timeout(since, &self.advert))
     }
 
     fn is_overdue(&self, now: Time, shared: &Shared) -> bool {
