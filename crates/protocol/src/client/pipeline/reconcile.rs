@@ -343,6 +343,7 @@ impl Pipeline {
     }
 
     /// Treats a newcomer's slowest hop as refused, if the target would yield the first token too late. True if it has.
+    /// As in any refusal, what an earlier turn left there stays.
     fn turn_down_late_start(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> bool {
         let (waited, length) = (progress.waited, progress.length());
         if !progress.may_be_refused
@@ -378,7 +379,9 @@ impl Pipeline {
         let blamed = late_start::hop_to_blame(&times, waited, send_ms, self.forecast.token_ms);
         let Some(blamed) = blamed else { return false };
         let epoch = hops[blamed].id.epoch;
-        hops[blamed].close(now, shared, false);
+        let kept = hops[blamed].set_aside(shared);
+        hops[blamed].close(now, shared, kept.is_some());
+        kept.into_iter().for_each(|it| self.replicas.add(it));
         self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
         true
     }
