@@ -11,7 +11,7 @@ use super::Server;
 use super::kv_store::Standing;
 use super::replica::Replica;
 use super::reputation::Owner;
-use crate::spec::{COPIES_FILL, STANDBYS_FILL};
+use crate::spec::COPIES_FILL;
 use crate::{NodeId, Refusal, ReplicaId, Role, SessionId, SourceIp, Span, Time};
 
 /// While memory is short, a client or an address keeps no more than this share of all standbys' rows from others.
@@ -72,10 +72,11 @@ impl Server {
             return;
         }
         cold.sort_unstable();
-        let most = (STANDBYS_FILL * self.table.capacity() as f32) as u64;
+        let capacity = self.table.capacity() as f32;
         let mut claimed = self.table.claimed_positions(Span::new(0, self.model.blocks));
         for (Reverse(length), id) in cold {
             let replica = self.table.live.get_mut(&id).expect("just seen");
+            let most = (self.load.warm_share(replica.open.span, length) * capacity) as u64;
             let (blocks, more) =
                 (&mut claimed[replica.open.span.indices()], length.saturating_sub(replica.begun));
             if blocks.iter().all(|positions| positions + u64::from(more) <= most) {

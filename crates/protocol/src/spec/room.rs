@@ -4,13 +4,17 @@ use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 
 use super::is_sane;
+use crate::limits::RISKY_PAUSE;
+use crate::time::to_ms;
 use crate::{Cost, Span};
 
 /// A session that has no limit, or finds no room for it in a repair, asks for room for this many more positions, or for as many as it has generated.
 pub(crate) const GROWTH_POSITIONS: u32 = 1024;
 /// Standbys begin to compute until replicas hold this share of the KV cache. The rest is for their growth.
 pub(crate) const STANDBYS_FILL: f32 = 0.75;
-/// They are taken until this share of the memory for rows is claimed, likewise.
+/// Those that [must be warm](Load::must_be_warm) have more. A cache holds only a few, so the last one seldom reaches the limit.
+const LONG_STANDBYS_FILL: f32 = 0.85;
+/// Standbys are taken until this share of the memory for rows is claimed, likewise.
 pub(crate) const COPIES_FILL: f32 = 0.9;
 /// An uplink that sends for this share of the time has little left for bulk.
 const FULL_UPLINK: f32 = 0.8;
@@ -127,9 +131,19 @@ impl Load {
         Load { cost, free_positions: cache_positions, spare_positions: cache_positions, ..Load::default() }
     }
 
-    /// Whether one more standby, for this share of the KV cache, would find room to compute.
-    pub(crate) fn has_room_for_standby(&self, share: f32) -> bool {
-        self.cache_share + share <= STANDBYS_FILL
+    /// Whether one cold copy of `span`, with so many positions, would by itself make a risky pause.
+    pub(crate) fn must_be_warm(&self, span: Span, length: u32) -> bool {
+        self.cost.rows_ms(span, 0, length) > to_ms(RISKY_PAUSE)
+    }
+
+    /// The share of the KV cache within which such a copy begins to compute.
+    pub(crate) fn warm_share(&self, span: Span, length: u32) -> f32 {
+        if self.must_be_warm(span, length) { LONG_STANDBYS_FILL } else { STANDBYS_FILL }
+    }
+
+    /// Whether one more would find room to compute, in a KV cache of that `capacity`.
+    pub(crate) fn has_room_for_standby(&self, span: Span, length: u32, capacity: u32) -> bool {
+        self.cache_share + length as f32 / capacity as f32 <= self.warm_share(span, length)
     }
 
     pub(crate) fn is_uplink_full(&self) -> bool {

@@ -2,11 +2,13 @@
 //!
 //! When the hop's peer is lost, all its sessions call on their standbys at once. So this finds the shortest pause within which the
 //! holders could take over that whole *herd*, and draws among those that would have a part in it. Each session has its own draws.
+//!
+//! A long context needs no herd for a long pause, so its copy must be *ready*: warm, or of so few blocks that it is quick to compute.
 
 use crate::client::planner::Choice;
 use crate::health::CostModel;
-use crate::limits::{LONGEST_REPAIR, NOTABLE_PAUSE, SAVED_ROWS_PER_POSITION};
-use crate::spec::{COPIES_FILL, STANDBYS_FILL};
+use crate::limits::{LONGEST_REPAIR, NOTABLE_PAUSE, RISKY_PAUSE, SAVED_ROWS_PER_POSITION};
+use crate::spec::COPIES_FILL;
 use crate::time::to_ms;
 use crate::{Advert, Coordinates, Span};
 
@@ -25,6 +27,8 @@ pub(super) struct Lottery<'a, 'b> {
     pub span: Span,
     pub tap: Option<u16>,
     pub length: u32,
+    /// Only holders on which the copy would be ready take part.
+    pub must_be_ready: bool,
 }
 
 /// A holder that could take over some blocks in time.
@@ -51,8 +55,24 @@ impl<'a, 'b> Lottery<'a, 'b> {
         Some(self.draw_among(&[vec![part]])?[0].0)
     }
 
+    /// Ready copies take over at once, however large the herd, so what counts is who has room that others need less. Holders of long spans
+    /// need theirs for long hops. Those with wide uplinks need theirs for routes, and so for a hop that has a thin one and would move there.
+    fn draw_ready(&self, part: Span) -> Option<(&'b Choice<'a>, Span)> {
+        let mut heirs = self.heirs(part, to_ms(RISKY_PAUSE));
+        for Heir { choice: Choice { advert, .. }, weight, .. } in &mut heirs {
+            let fit = f32::from(part.len()) / f32::from(advert.span.len());
+            let room = fit * (1.0 - self.model.load(advert).cache_share);
+            let width = advert.link.up_mbit / self.lost.link.up_mbit;
+            *weight = room.powi(4).max(f32::EPSILON) * width.max(1.0 / width).min(SPEEDS_DIFFER).powi(2);
+        }
+        Some((winner(&heirs)?, part))
+    }
+
     /// Takes the first of some `ways` to divide the hop that is as quick as any.
     fn draw_among(&self, ways: &[Vec<Span>]) -> Option<Vec<(&'b Choice<'a>, Span)>> {
+        if self.must_be_ready {
+            return ways.iter().find_map(|way| way.iter().map(|&part| self.draw_ready(part)).collect());
+        }
         let spare = self.model.load(self.lost).spare_positions;
         let herd = self.lost.cache_positions.saturating_sub(spare).max(self.length) as f32;
         let mut pause_ms = to_ms(NOTABLE_PAUSE);
@@ -95,7 +115,7 @@ impl<'a, 'b> Lottery<'a, 'b> {
         }
         // Other sessions have other taps, and call on all of the hop's blocks that it holds.
         let in_time = (pause_ms - detour_ms) / (block_ms * f32::from(choice.span.len()));
-        let rooms = [(STANDBYS_FILL - load.cache_share) * cache, in_time];
+        let rooms = [(load.warm_share(part, self.length) - load.cache_share) * cache, in_time];
         let [warm, cold] = rooms.map(|positions| if positions >= length { positions } else { 0.0 });
         let most_rows = SAVED_ROWS_PER_POSITION as f32 * cache;
         // As a last resort, one whose memory is full may make room at the cost of a client that has more than its share.
@@ -111,6 +131,12 @@ impl<'a, 'b> Lottery<'a, 'b> {
         let weight = fit * fit * (free_rows / most_rows) * (spare / cache) / block_ms;
         (positions >= length).then_some(Heir { choice, positions, weight })
     }
+}
+
+/// Whether a further copy of `span` would be ready on a peer.
+pub(super) fn would_be_ready(model: &CostModel, advert: &Advert, span: Span, length: u32) -> bool {
+    let load = model.load(advert);
+    load.has_room_for_standby(span, length, advert.cache_positions) || !load.must_be_warm(span, length)
 }
 
 fn is_longest(pause_ms: f32) -> bool {
@@ -143,7 +169,8 @@ mod tests {
             choices.leave_out(&rig.pipeline.route()[0]);
             choices.add_holders(ALL, Role::Active, false);
             let (model, holders, tap) = (&rig.shared.cost_model, choices.holders(), Some(BACK.start));
-            let lottery = Lottery { model, holders, lost: &lost, span: ALL, tap, length: LENGTH };
+            let lottery =
+                Lottery { model, holders, lost: &lost, span: ALL, tap, length: LENGTH, must_be_ready: false };
             for (choice, _) in lottery.draw().unwrap_or_default() {
                 *counts.entry(choice.advert.contact.id.0[0]).or_default() += 1;
             }

@@ -88,7 +88,8 @@ impl Pipeline {
         if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
         }
-        self.replicas.close_unneeded(now, shared, is_unsettled || self.replicas.is_route_stuck());
+        let is_waiting = is_unsettled || self.replicas.is_route_stuck();
+        self.replicas.close_unneeded(now, shared, progress.length(), is_waiting);
         let retry = self.send_specs(now, shared, progress);
         self.replicas.revoke_leavers(now, shared);
         let probe = self.probe_suspects(now, shared, is_unsettled);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::choices::{Choices, Context};
-use super::copies::{Lottery, SPEEDS_DIFFER};
+use super::copies::{Lottery, SPEEDS_DIFFER, would_be_ready};
 use super::replicas::{Chosen, Fallback};
 use crate::client::planner::Choice;
 use crate::client::progress::Progress;
@@ -71,8 +71,10 @@ pub(super) fn wanted(
     let (mut wanted, mut is_any_lacking) = (Vec::new(), false);
     for (index, hop) in context.replicas.hops().enumerate() {
         let Some(hop) = hop else { continue };
-        let cover = Cover { now, shared, progress, context, index, hop };
-        let (standbys, is_lacking) = cover.kept().map_or_else(|| cover.search(), |kept| (Some(kept), false));
+        let cover = Cover { now, shared, progress, context, index, hop, must_be_ready: false };
+        let is_long = shared.cost_model.load(&hop.advert).must_be_warm(hop.span, progress.length());
+        let ready = is_long.then(|| Cover { must_be_ready: true, ..cover }.choose());
+        let (standbys, is_lacking) = ready.filter(|it| it.0.is_some()).unwrap_or_else(|| cover.choose());
         if is_lacking {
             is_any_lacking = true;
             shared.probe_returned_holders(now, hop.span);
@@ -91,9 +93,15 @@ struct Cover<'a> {
     context: Context<'a>,
     index: usize,
     hop: &'a Replica,
+    /// See [`Lottery::must_be_ready`].
+    must_be_ready: bool,
 }
 
 impl Cover<'_> {
+    fn choose(&self) -> (Option<Vec<Chosen>>, bool) {
+        self.kept().map_or_else(|| self.search(), |kept| (Some(kept), false))
+    }
+
     /// Copies that the session has already, of the whole hop or of both sides of its tap.
     fn kept(&self) -> Option<Vec<Chosen>> {
         let halves =
@@ -106,10 +114,13 @@ impl Cover<'_> {
     /// Other standbys, and whether it lacks some that it should have. New ones are opened only if losing the hop's peer would otherwise
     /// mean a pause that a user notices.
     fn search(&self) -> (Option<Vec<Chosen>>, bool) {
-        let Cover { now, shared, progress, context, index, hop } = *self;
+        let Cover { now, shared, progress, context, index, hop, must_be_ready } = *self;
         let mut choices = Choices::new(now, shared, progress, context);
         let is_worthwhile = choices.cold_replay_ms(index) > to_ms(shared.lag.pause_worth_a_standby());
         choices.leave_out(&context.replicas.route[index]);
+        if must_be_ready {
+            choices.leave_out_own(|it| self.is_left_cold(it));
+        }
         let anchor = context.replicas.hops().next().flatten().and_then(|first| first.advert.coordinates);
         let fallback = |choices: &Choices<'_>| Some(choices.hops(&choices.planner().fallback(anchor)?));
         let own = fallback(&choices).filter(|chain| !is_worthwhile || self.can_follow(chain));
@@ -133,7 +144,15 @@ impl Cover<'_> {
     fn draw(&self, choices: &Choices<'_>) -> Option<Vec<Chosen>> {
         let (model, length) = (&self.shared.cost_model, self.progress.length());
         let Replica { ref advert, span, tap, .. } = *self.hop;
-        let lottery = Lottery { model, holders: choices.holders(), lost: advert, span, tap, length };
+        let lottery = Lottery {
+            model,
+            holders: choices.holders(),
+            lost: advert,
+            span,
+            tap,
+            length,
+            must_be_ready: self.must_be_ready,
+        };
         let chosen = |(choice, span): (&Choice<'_>, Span)| {
             let own = self.own(span).find(|it| it.peer() == choice.advert.contact.id);
             Chosen { epoch: own.map(|it| it.id.epoch), advert: choice.advert.clone(), span }
@@ -160,12 +179,19 @@ impl Cover<'_> {
             (it.span == span || it.span.start == span.start && it.is_cold_copy())
                 && it.peer() != hop.peer()
                 && it.provenance.is_clean()
+                && !(self.must_be_ready && self.is_left_cold(it))
                 && it.advert.state == PeerState::Serving
                 && it.advert.span.covers(span)
                 && !shared.detector.is_suspect(it.peer())
                 && context.excluded.may_open(it.peer(), span)
                 && (it.is_granted() || !shared.discovery.membership().is_reported_down(it.peer()))
         })
+    }
+
+    /// Whether a copy is not ready, and its peer has no room for it to become so.
+    fn is_left_cold(&self, copy: &Replica) -> bool {
+        copy.is_cold_copy()
+            && !would_be_ready(&self.shared.cost_model, &copy.advert, copy.span, self.progress.length())
     }
 
     /// Whether a copy would take long to catch up, and far longer than the hop's own peer would.
@@ -191,12 +217,15 @@ impl Cover<'_> {
             && 2 * holders().filter(|it| is_far_faster(it)).count() > holders().count()
     }
 
-    /// Whether each standby of a chain would keep up: it reads the route itself, or a standby that is warm.
+    /// Whether each standby of a chain would keep up: it reads the route itself, or a standby that is warm. One that must be
+    /// ready takes longer than a review to become warm, and is given that time.
     fn can_follow(&self, chain: &[Chosen]) -> bool {
         let is_fed = |pair: &[Chosen]| {
             self.replica(&pair[0]).zip(self.replica(&pair[1])).is_some_and(|(source, reader)| {
                 let reads_route = self.context.replicas.hop_with_rows_at(reader.span.start).is_some();
-                reads_route && reader.provenance.is_clean() || source.is_warm(self.progress.length())
+                reads_route && reader.provenance.is_clean()
+                    || self.must_be_ready && !source.is_cold_copy()
+                    || source.is_warm(self.progress.length())
             })
         };
         let mut standbys = chain.iter().filter_map(|it| self.replica(it)).filter(|it| !it.is_active());
@@ -276,5 +305,40 @@ mod tests {
             standbys.due()
         });
         assert_eq!(dues, [Some(at(100)), Some(at(100) + STANDBY_RETRY)]);
+    }
+
+    /// A holder that takes 4 s for each half of the session's blocks, with this share of its KV cache claimed.
+    fn slow(name: u8, span: Span, cache_share: f32) -> Advert {
+        let mut advert = holder(name, span);
+        (advert.load.cost.position_ms, advert.load.cache_share) = (0.5, cache_share);
+        advert
+    }
+
+    #[test]
+    fn a_long_context_has_a_cold_copy_only_if_neither_two_holders_nor_a_chain_can_keep_it_warm() {
+        let thirds = [Span::new(0, 3), Span::new(3, 6), Span::new(6, 8)];
+        let peers = [&[FRONT, BACK][..], &thirds, &[]].map(|spans| {
+            let others = (3..).zip(spans).map(|(name, &span)| slow(name, span, 0.0));
+            let mut rig = Rig::new(others.chain([slow(1, ALL, 0.5), slow(2, ALL, 1.0)]), &[1]);
+            Vec::from_iter(rig.standbys().into_iter().map(|it| it.0))
+        });
+        assert_eq!(peers, [vec![3, 4], vec![3, 4, 5], vec![2]]);
+    }
+
+    #[test]
+    fn a_long_copy_that_is_left_cold_is_replaced_and_stays_until_its_successor_is_ready() {
+        let mut rig = Rig::new([slow(1, ALL, 0.5), slow(2, ALL, 1.0), slow(3, ALL, 0.0)], &[1]);
+        rig.cover(&[2]);
+        rig.send_specs();
+        let cold = crate::Status { computed: 0, ..rig.status(2, 1, LENGTH, 0) };
+        rig.tell(Time::ZERO, 2, cold);
+        rig.standbys();
+        let peers = [100, LENGTH].map(|length| {
+            rig.replica(3).on_token(length);
+            rig.replica(3).fall_behind(length);
+            rig.pipeline.replicas.close_unneeded(Time::ZERO, &mut rig.shared, LENGTH, false);
+            Vec::from_iter(rig.pipeline.replicas().map(|it| it.peer().0[0]))
+        });
+        assert_eq!(peers, [vec![1, 2, 3], vec![1, 3]]);
     }
 }
