@@ -88,7 +88,8 @@ impl Pipeline {
         if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
         }
-        self.replicas.close_unneeded(now, shared, is_unsettled || self.replicas.is_route_stuck());
+        let is_waiting = is_unsettled || self.replicas.is_route_stuck();
+        self.replicas.close_unneeded(now, shared, progress.length(), is_waiting);
         let retry = self.send_specs(now, shared, progress);
         self.replicas.revoke_leavers(now, shared);
         let probe = self.probe_suspects(now, shared, is_unsettled);
@@ -344,6 +345,7 @@ impl Pipeline {
     }
 
     /// Treats a newcomer's slowest hop as refused, if the target would yield the first token too late. True if it has.
+    /// As in any refusal, what an earlier turn left there stays.
     fn turn_down_late_start(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> bool {
         let (waited, length) = (progress.waited, progress.length());
         if !progress.may_be_refused
@@ -379,7 +381,9 @@ impl Pipeline {
         let blamed = late_start::hop_to_blame(&times, waited, send_ms, self.forecast.token_ms);
         let Some(blamed) = blamed else { return false };
         let epoch = hops[blamed].id.epoch;
-        hops[blamed].close(now, shared, false);
+        let kept = hops[blamed].set_aside(shared);
+        hops[blamed].close(now, shared, kept.is_some());
+        kept.into_iter().for_each(|it| self.replicas.add(it));
         self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
         true
     }
