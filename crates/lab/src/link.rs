@@ -18,6 +18,13 @@ pub struct Passage {
     pub last: Nanos,
 }
 
+impl Passage {
+    /// The same, so much later.
+    pub fn delayed(self, delay: Nanos) -> Passage {
+        Passage { first: self.first + delay, last: self.last + delay }
+    }
+}
+
 /// Something that does one piece of work at a time, in the order given: a wire, a core, a peer's compute.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Resource {

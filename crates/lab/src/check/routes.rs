@@ -288,7 +288,7 @@ impl<'a> Stage<'a> {
         let slow_spells: Vec<_> = faults
             .filter_map(|fault| match fault.kind {
                 FaultKind::Slow { factor } => Some((fault.ms as f64..fault.until_ms as f64, factor)),
-                FaultKind::Lie => None,
+                FaultKind::Delay { .. } | FaultKind::Lie => None,
             })
             .collect();
         // A factor below 1 makes a peer faster.

@@ -93,6 +93,7 @@ impl Facts<'_> {
                 for fault in faults.filter(|fault| fault.peer == *peer) {
                     let what = match fault.kind {
                         FaultKind::Slow { factor } => &format!("{factor} times slower"),
+                        FaultKind::Delay { by_s } => &format!("delayed by {by_s} s"),
                         FaultKind::Lie => "lying",
                     };
                     mishaps.push((fault.ms, format!("{peer} {what} until {}", Seconds(fault.until_ms))));

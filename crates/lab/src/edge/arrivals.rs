@@ -44,6 +44,8 @@ struct Queues {
     /// By when the last byte is through the downlink.
     landed: BTreeMap<(Nanos, u64), Parcel>,
     admitted: u64,
+    /// What a `delay` event adds to each flight.
+    delay: Nanos,
     hold: Hold,
     alarm: Alarm,
 }
@@ -66,6 +68,7 @@ impl Arrivals {
             downlink: Downlink::new(down_mbit),
             landed: BTreeMap::new(),
             admitted: 0,
+            delay: 0,
             hold: Hold::default(),
             alarm: stage.0.timer.alarm(),
         });
@@ -88,7 +91,8 @@ impl Arrivals {
         // An end is as slow as can be, so that even a reset overtakes nothing.
         let stretch = self.stage.0.network.jitter * if packet.body.is_empty() { 1.0 } else { rand::random() };
         let path = || Path::new(self.stage.rtt_ms(from, self.place));
-        let arrival = lock(&inlet).path.get_or_insert_with(path).fly(packet.header.sent, stretch);
+        let arrival =
+            lock(&inlet).path.get_or_insert_with(path).fly(packet.header.sent.delayed(queues.delay), stretch);
         queues.admitted += 1;
         queues.flying.insert((arrival.first, queues.admitted), (arrival, (packet, inlet)));
         queues.set_alarm(&self.courier);
@@ -113,6 +117,10 @@ impl Arrivals {
             packet.header.sent = Passage { first: first.max(now), last: last.max(now) };
             self.admit(packet, inlet);
         }
+    }
+
+    pub fn set_delay(&self, delay: Nanos) {
+        lock(&self.queues).delay = delay;
     }
 
     pub fn set_hold(&self, hold: Hold) {

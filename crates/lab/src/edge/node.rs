@@ -18,6 +18,7 @@ use super::hold::{Cargo, Hold};
 use super::packet::Framing;
 use super::stream::EdgeStream;
 use super::{Place, Stage, is_cut, lock, now};
+use crate::link::Nanos;
 use crate::link::Uplink;
 use crate::prices::{Foul, Hardware, Tariff};
 use crate::world::{Cut, Offer, skew};
@@ -66,6 +67,11 @@ impl NodeEdge {
     /// Its batches now take `factor` times their nominal cost.
     pub fn set_slow(&self, factor: f64) {
         lock(&self.hardware).slowdown = factor;
+    }
+
+    /// Makes all that is sent to the node from now on come this much later.
+    pub fn set_delay(&self, delay: Nanos) {
+        self.arrivals.set_delay(delay);
     }
 
     /// Gives a peer that has yet to start its machine. The costs and limits hold whatever its software believes.

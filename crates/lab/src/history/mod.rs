@@ -39,7 +39,7 @@ pub struct History {
     pub peers: Vec<PeerChange>,
     /// Partitions of the network.
     pub cuts: Vec<Cut>,
-    /// Slow spells and lies.
+    /// Slow spells, delays and lies.
     pub faults: Vec<Fault>,
     /// Everything that was asked.
     pub sessions: Vec<Session>,
@@ -265,7 +265,7 @@ pub struct Fault {
     pub kind: FaultKind,
 }
 
-/// How a peer computes badly.
+/// How a peer serves badly.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FaultKind {
@@ -273,6 +273,11 @@ pub enum FaultKind {
     Slow {
         /// How many times as long it takes.
         factor: f64,
+    },
+    /// Behind a queue in the network.
+    Delay {
+        /// How much later its messages reach it.
+        by_s: f64,
     },
     /// Slightly wrong.
     Lie,

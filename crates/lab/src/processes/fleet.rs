@@ -210,6 +210,7 @@ impl Fleet {
             Signal::Continue => child.signal(SIGCONT),
             Signal::Terminate => child.signal(SIGTERM),
             Signal::Slow(factor) => child.order(Order::Slow(factor)),
+            Signal::Delay(delay) => child.order(Order::Delay(delay)),
             Signal::Lie(salt) => child.order(Order::Lie(salt)),
         }
     }

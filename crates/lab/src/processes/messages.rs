@@ -23,6 +23,8 @@ pub(super) enum Order {
     Serve { node: Node, spec: NodeSpec, listen: SocketAddr, key: Key },
     /// The peer's compute now takes this many times as long.
     Slow(f64),
+    /// All that is sent to the peer now comes this much later.
+    Delay(Nanos),
     /// The peer now lies, with this salt, or stops.
     Lie(Option<u32>),
     /// These cuts are now in force.

@@ -31,6 +31,7 @@ pub(super) fn all(timeline: &Timeline) -> Vec<Mark> {
     for fault in &history.faults {
         let (lane, text) = match fault.kind {
             FaultKind::Slow { factor } => ("slow", format!("{} {factor} times slower", fault.peer)),
+            FaultKind::Delay { by_s } => ("slow", format!("{} delayed by {by_s} s", fault.peer)),
             FaultKind::Lie => ("lying", format!("{} lied", fault.peer)),
         };
         mark(lane, fault.ms, fault.until_ms, text);

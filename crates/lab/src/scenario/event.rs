@@ -38,6 +38,8 @@ pub enum Fault {
     Freeze { for_s: f64 },
     /// Compute takes `factor` times as long.
     Slow { factor: f64, for_s: f64 },
+    /// All that is sent to it comes `by_s` later, as behind a full queue.
+    Delay { by_s: f64, for_s: f64 },
     /// Crashes, and starts again at the same address.
     Restart { for_s: f64, wipe: bool },
     /// The victims reach only each other; `one_way`, they still hear the rest.
@@ -82,6 +84,7 @@ enum Verb {
     Leave,
     Freeze,
     Slow,
+    Delay,
     Restart,
     Cut,
     Lie,
@@ -98,6 +101,7 @@ struct EventFields {
     verb: Verb,
     for_s: Option<f64>,
     factor: Option<f64>,
+    by_s: Option<f64>,
     wipe: Option<bool>,
     one_way: Option<bool>,
     class: Option<String>,
@@ -127,6 +131,7 @@ impl TryFrom<EventFields> for Event {
             Verb::Leave => strike!(Fault::Leave),
             Verb::Freeze => strike!(Fault::Freeze { for_s: take!(for_s) }),
             Verb::Slow => strike!(Fault::Slow { factor: take!(factor), for_s: take!(for_s) }),
+            Verb::Delay => strike!(Fault::Delay { by_s: take!(by_s), for_s: take!(for_s) }),
             Verb::Restart => {
                 strike!(Fault::Restart { for_s: take!(for_s), wipe: fields.wipe.take() == Some(true) })
             }
@@ -165,6 +170,7 @@ impl From<Event> for EventFields {
                     Fault::Slow { factor, for_s } => {
                         Self { factor: Some(factor), ..lasting(Verb::Slow, for_s) }
                     }
+                    Fault::Delay { by_s, for_s } => Self { by_s: Some(by_s), ..lasting(Verb::Delay, for_s) },
                     Fault::Restart { for_s, wipe } => {
                         Self { wipe: Some(wipe), ..lasting(Verb::Restart, for_s) }
                     }

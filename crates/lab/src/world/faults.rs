@@ -20,6 +20,8 @@ pub(super) struct Ailments {
     lying_until: Nanos,
     /// Ends and factors. While several last, the worst counts.
     slow_spells: Vec<(Nanos, f64)>,
+    /// Likewise, ends and delays.
+    delays: Vec<(Nanos, Nanos)>,
     /// What its present process has been told.
     told: Told,
 }
@@ -29,6 +31,7 @@ struct Told {
     frozen: bool,
     lying: bool,
     slow: Option<f64>,
+    delay: Nanos,
 }
 
 impl Ailments {
@@ -146,6 +149,10 @@ impl Director {
                 ailments.slow_spells.push((now + nanos(for_s), factor));
                 for_s
             }
+            Fault::Delay { by_s, for_s } => {
+                ailments.delays.push((now + nanos(for_s), nanos(by_s)));
+                for_s
+            }
             Fault::Lie { for_s } => {
                 ailments.lying_until = ailments.lying_until.max(now + nanos(for_s));
                 for_s
@@ -167,9 +174,14 @@ impl Director {
         let frozen = ailments.frozen_until > now;
         let lying = ailments.lying_until > now;
         let slow = ailments.slow_spells.iter().map(|&(_, factor)| factor).reduce(f64::max);
-        let before = std::mem::replace(&mut ailments.told, Told { frozen, lying, slow });
+        ailments.delays.retain(|&(until, _)| until > now);
+        let delay = ailments.delays.iter().map(|&(_, delay)| delay).max().unwrap_or(0);
+        let before = std::mem::replace(&mut ailments.told, Told { frozen, lying, slow, delay });
         if slow != before.slow {
             self.signal(node, Signal::Slow(slow.unwrap_or(1.0)));
+        }
+        if delay != before.delay {
+            self.signal(node, Signal::Delay(delay));
         }
         if lying != before.lying {
             self.lies_told += u32::from(lying);

@@ -9,6 +9,7 @@ use relay_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::link::Nanos;
 use crate::scenario::Vice;
 
 /// A machine's number, which outlasts restarts. Bootstrap nodes come first, then clients, then peers.
@@ -154,6 +155,8 @@ pub enum Signal {
     Continue,
     /// Its compute now takes this many times its nominal cost.
     Slow(f64),
+    /// All that is sent to it now comes this much later.
+    Delay(Nanos),
     /// It now skews its activations by this salt, which no other liar has, or it stops.
     Lie(Option<u32>),
 }

@@ -100,6 +100,7 @@ impl Director {
     pub(super) fn record_spell(&mut self, node: Node, fault: Fault, until: Nanos) {
         let kind = match fault {
             Fault::Slow { factor, .. } => FaultKind::Slow { factor },
+            Fault::Delay { by_s, .. } => FaultKind::Delay { by_s },
             Fault::Lie { .. } => FaultKind::Lie,
             _ => return,
         };
