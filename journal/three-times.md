@@ -10,3 +10,6 @@ The second question: does that swarm keep its promises when two machines lose th
 
 The seeds were named beforehand: 9104, which failed before, without faults, and 9105 and on with them. A run with faults is judged by the scenario as it stands, which excuses no wait
 under `capacity` and allows 0.1% of refusals. It is also judged as `region-cut.toml` is, with `capacity_stalls` and 10%.
+
+The first run with faults left a third: **on what do asia's client processes spend their CPU in the cut, and for a minute after it?** The simulator charges nothing for plans, signatures or the DHT's own work, and one machine
+cannot hold four shards of processes. Thirteen machines can, with all the peers and only asia's sessions.
