@@ -64,7 +64,7 @@ pub(super) struct Shared {
     answers: Option<(Time, Time)>,
     /// When the client itself was last held up for long enough to stall its sessions.
     pub last_freeze: Time,
-    /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
+    /// Peers that have become suspects or delayed, or ceased to be, and of which the sessions have yet to hear.
     pub health_changes: Vec<NodeId>,
     /// One reporter's alarms have a peer asked about as often as renewals do anyway.
     alarms: NewsLimit,
@@ -219,9 +219,12 @@ impl Shared {
         }
         let (suspicion, was_connected) =
             (self.detector.suspicion(peer), self.detector.is_connected(now, peer));
+        let was_prompt = self.detector.standing_delay(now, peer).is_zero();
         if self.detector.on_answer(now, peer, asked) {
             tracing::debug!(?peer, silence = ?suspicion.map(|it| now - it.since), was_connected, "a suspect has answered");
             self.slow_start.on_return(now, peer, suspicion.map_or(Duration::ZERO, |it| now - it.since));
+            self.health_changes.push(peer);
+        } else if was_prompt != self.detector.standing_delay(now, peer).is_zero() {
             self.health_changes.push(peer);
         }
         self.limit_far_round_trip();
