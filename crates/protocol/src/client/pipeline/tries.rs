@@ -20,7 +20,7 @@ const FREE_TRIES: usize = 2;
 const FREE_SILENT_TRIES: usize = 1;
 /// After one more, the machine rests for this long if there is any other. Each further try doubles that.
 const FIRST_REST: Duration = Duration::from_secs(5);
-const MOST_DOUBLINGS: u32 = 4;
+const MOST_DOUBLINGS: usize = 4;
 const MEMORY: Duration = Duration::from_secs(120);
 /// Beyond this many, the oldest is forgotten.
 const MOST_TRIES: usize = 256;
@@ -75,7 +75,7 @@ impl Tries {
             of_crowd.clear();
         }
         let tries = if by_machine { tries } else { Vec::new() };
-        (by_machine || !of_crowd.is_empty()).then_some(Blame { now, membership, tries, of_crowd })
+        (by_machine || !of_crowd.is_empty()).then_some(Blame { now, membership, tries, places, of_crowd })
     }
 }
 
@@ -114,6 +114,7 @@ pub(super) struct Blame<'a> {
     membership: &'a Membership,
     /// The tries that count against machines.
     tries: Vec<Heard<'a>>,
+    places: Places,
     /// Those that count against all holders that the client has never heard.
     of_crowd: Vec<&'a Try>,
 }
@@ -127,21 +128,28 @@ impl Blame<'_> {
         let counts = |&&(it, from): &&Heard| {
             is_same_address(from, source) || it.machine == machine && (source.is_none() || from == source)
         };
-        self.rest_after(self.tries.iter().filter(counts).map(|it| it.0), FREE_TRIES, advert.span).or_else(
-            || {
-                let of_crowd = self.of_crowd.iter().copied().filter(|_| source.is_none());
-                self.rest_after(of_crowd, FREE_SILENT_TRIES, advert.span).map(|_| self.now)
-            },
-        )
+        let is_tried =
+            [(Some(machine), None), (None, source)].iter().any(|it| self.places.0.contains_key(it));
+        let tries = if is_tried { &self.tries[..] } else { &[] };
+        self.rest_after(tries.iter().filter(counts).map(|it| it.0), FREE_TRIES, advert.span).or_else(|| {
+            let of_crowd = self.of_crowd.iter().copied().filter(|_| source.is_none());
+            self.rest_after(of_crowd, FREE_SILENT_TRIES, advert.span).map(|_| self.now)
+        })
     }
 
     /// The end of the rest that some `tries` earn a holder of `span`, beyond those that are `free`, if that is still to come.
-    fn rest_after<'a>(&self, tries: impl Iterator<Item = &'a Try>, free: usize, span: Span) -> Option<Time> {
-        let (nth, last) = tries.filter(|it| it.span.overlaps(span)).enumerate().last()?;
-        let doublings = nth.checked_sub(free)? as u32;
+    fn rest_after<'a>(
+        &self,
+        tries: impl DoubleEndedIterator<Item = &'a Try>,
+        free: usize,
+        span: Span,
+    ) -> Option<Time> {
+        let mut tries = tries.rev().filter(|it| it.span.overlaps(span));
+        let last = tries.next()?;
+        let doublings = tries.take(free + MOST_DOUBLINGS).count().checked_sub(free)? as u32;
         // One part of a crowd would otherwise keep the session busy until the other has rested.
         let since = self.of_crowd.last().map_or(last.at, |it| it.at.max(last.at));
-        Some(since + FIRST_REST * 2_u32.pow(doublings.min(MOST_DOUBLINGS))).filter(|&end| self.now < end)
+        Some(since + FIRST_REST * 2_u32.pow(doublings)).filter(|&end| self.now < end)
     }
 }
 
