@@ -31,6 +31,8 @@ pub(super) struct Budget {
     dials: Bucket,
     /// Those that ask the last holders of a block whose others are silent. Nothing else may use these up.
     last_dials: Bucket,
+    /// Those that tell holders that a session starves.
+    starving_dials: Bucket,
 }
 
 struct Bucket {
@@ -48,6 +50,7 @@ impl Budget {
             polls: bucket(POLL_SPACING, QUESTIONS_AT_ONCE),
             dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
             last_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
+            starving_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
         }
     }
 
@@ -76,6 +79,11 @@ impl Budget {
     /// The same for a dial that may yet disprove a hole.
     pub fn take_last_dial(&mut self, now: Time, slack: Duration) -> bool {
         self.last_dials.take_dial(now, true, slack)
+    }
+
+    /// The same for one that keeps newcomers from a holder.
+    pub fn take_starving_dial(&mut self, now: Time, slack: Duration) -> bool {
+        self.starving_dials.take_dial(now, true, slack)
     }
 }
 

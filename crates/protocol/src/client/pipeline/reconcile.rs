@@ -216,6 +216,9 @@ impl Pipeline {
     fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
         shared.plans_made += 1;
+        if self.was_turned_away && progress.delivered > 0 {
+            self.replanner.rest_until(now + shared.rest_in_shortage());
+        }
         if occasion.is_review {
             self.replanner
                 .review_at(now + REVIEW.mul_f32(shared.random.of(Mechanism::Reviews).random_range(0.7..1.3)));

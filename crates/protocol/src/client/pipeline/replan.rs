@@ -30,6 +30,8 @@ pub(super) struct Replanner {
     has_news: bool,
     /// When a plan last found no holder for some blocks.
     hole_at: Option<Time>,
+    /// No plan is made earlier, whatever happens.
+    rested_at: Time,
 }
 
 /// Why a plan is made.
@@ -109,7 +111,7 @@ pub(super) struct Change {
 
 impl Replanner {
     pub fn new(now: Time) -> Replanner {
-        Replanner { due: Some(now), review_at: now, has_news: false, hole_at: None }
+        Replanner { due: Some(now), review_at: now, has_news: false, hole_at: None, rested_at: now }
     }
 
     pub fn plan_by(&mut self, time: Time) {
@@ -118,6 +120,10 @@ impl Replanner {
 
     pub fn review_at(&mut self, time: Time) {
         self.review_at = time;
+    }
+
+    pub fn rest_until(&mut self, time: Time) {
+        self.rested_at = time;
     }
 
     pub fn on_news(&mut self) {
@@ -135,7 +141,11 @@ impl Replanner {
 
     /// The times at which a plan is due. A route that is broken has no reviews.
     pub fn times(&self, is_broken: bool) -> impl Iterator<Item = Time> + use<> {
-        [self.due, (!is_broken).then_some(self.review_at)].into_iter().flatten()
+        let rested_at = self.rested_at;
+        [self.due, (!is_broken).then_some(self.review_at)]
+            .into_iter()
+            .flatten()
+            .map(move |at| at.max(rested_at))
     }
 
     /// Begins a plan.

@@ -6,11 +6,13 @@ use rustc_hash::FxHashMap;
 
 use super::Shared;
 use crate::client::brake::Brake;
-use crate::limits::{BUSY_RETRY, STARVING_LEASE};
+use crate::limits::{BUSY_RETRY, LONGEST_LAG_SLACK, STARVING_LEASE};
 use crate::{Advert, GenerateError, Message, NodeId, Span, Starving, Time};
 
 /// A client starts no new session for this long after one of its own was last seen to starve.
 const STARVATION_MEMORY: Duration = Duration::from_millis(500);
+/// A session reports at each of its inputs, and the holders are gone through no more often than this.
+const ROUND_SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Starvation {
@@ -20,6 +22,8 @@ pub(super) struct Starvation {
     lacking_witness: Option<(GenerateError, Time)>,
     /// When each peer was last told that a session starves.
     told_starving: FxHashMap<NodeId, Time>,
+    /// When the holders of each block were last gone through.
+    rounds: FxHashMap<u16, Time>,
 }
 
 impl Starvation {
@@ -29,21 +33,37 @@ impl Starvation {
 }
 
 impl Shared {
+    /// How long a session that has been turned away leaves between two plans. Each plan brings refusals and each refusal a plan, so
+    /// without this a shortage would take all the CPU there is, and a late client would take live peers for dead.
+    pub fn rest_in_shortage(&self) -> Duration {
+        self.lag.slack().min(LONGEST_LAG_SLACK)
+    }
+
     /// Tells the holders of one of its blocks that a session starves. That is enough to keep every newcomer out. Sessions are
     /// advanced oldest first, so each peer hears of the oldest.
     pub fn report_starving(&mut self, now: Time, starving: Starving) {
         self.starvation.starving = Some((starving.span, now));
-        let holders =
-            self.discovery.membership().holders(Span::new(starving.span.start, starving.span.start + 1));
+        let (block, spacing) = (starving.span.start, ROUND_SPACING.max(self.rest_in_shortage() / 2));
+        if self.starvation.rounds.get(&block).is_some_and(|&at| now - at < spacing) {
+            return;
+        }
+        self.starvation.rounds.insert(block, now);
+        let holders = self.discovery.membership().holders(Span::new(block, block + 1));
         let is_due =
             |peer| self.starvation.told_starving.get(&peer).is_none_or(|&at| now - at >= STARVING_LEASE / 3);
         let outage = self.detector.outage(now);
         let is_reachable = |it: &Advert| {
             !self.detector.is_suspect(it.contact.id) && outage.doubt(it.contact.id, it.coordinates) == 0.0
         };
-        for advert in
-            holders.filter(|it| is_due(it.contact.id) && is_reachable(it)).cloned().collect::<Vec<_>>()
-        {
+        let mut due = Vec::from_iter(holders.filter(|it| is_due(it.contact.id) && is_reachable(it)).cloned());
+        // Where many clients starve and none can dial all holders, they reach them all between them.
+        due.sort_by_key(|it| it.contact.id.short() ^ self.config.id.short());
+        for advert in due {
+            if !self.detector.is_connected(now, advert.contact.id)
+                && !self.budget.take_starving_dial(now, self.lag.slack())
+            {
+                continue;
+            }
             self.starvation.told_starving.insert(advert.contact.id, now);
             self.ask(now, &advert, Message::Starving(starving));
         }
