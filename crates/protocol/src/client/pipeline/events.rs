@@ -238,6 +238,9 @@ impl Pipeline {
             shared.coverage.presences.on_passed_rows(now, source.peer());
         }
         let asked = replica.exchange.asked_at(status.serial);
+        if let Some(asked) = replica.exchange.outdated_at(status.serial) {
+            shared.on_stale_answer(now, replica.peer(), asked);
+        }
         shared.on_answer(now, replica.peer(), asked);
         if let Some(asked) = asked {
             shared.on_serving(now, replica.peer(), replica.span, asked);

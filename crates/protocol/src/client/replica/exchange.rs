@@ -4,6 +4,8 @@ use crate::{Class, Role, Time};
 
 /// A peer that is not suspected, and has let this many repeats of a spec go unanswered, is taken to refuse it.
 const MOST_REPEATS: u32 = 2;
+/// Beyond this many outdated specs, the answers to further ones are not timed.
+const MOST_OUTDATED: usize = 8;
 
 #[derive(Default)]
 pub(in crate::client) struct Exchange {
@@ -20,6 +22,8 @@ pub(in crate::client) struct Exchange {
     heard: u32,
     /// The earliest spec that may yet get a stale answer.
     earliest: Option<Sent>,
+    /// The serials and times of the unanswered specs before the latest.
+    outdated: Vec<(u32, Time)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -85,6 +89,11 @@ impl Exchange {
         self.unanswered().filter(|sent| sent.serial == serial).map(|sent| sent.at)
     }
 
+    /// The same for one that a later spec has followed.
+    pub fn outdated_at(&self, serial: u32) -> Option<Time> {
+        self.outdated.iter().find(|it| it.0 == serial).map(|it| it.1)
+    }
+
     /// Whether the spec with this `serial` had the present wiring.
     pub fn is_since_rewiring(&self, serial: u32) -> bool {
         (self.rewired_by..self.next_serial()).contains(&serial)
@@ -132,6 +141,8 @@ impl Exchange {
         if self.last().is_none_or(|last| last.wiring != sent.wiring) {
             self.rewired_by = sent.serial;
         }
+        let outdated = self.unanswered().filter(|_| self.outdated.len() < MOST_OUTDATED);
+        self.outdated.extend(outdated.map(|it| (it.serial, it.at)));
         (self.state, self.is_due) = (State::Asked(sent), false);
         self.earliest.get_or_insert(sent);
     }
@@ -150,6 +161,7 @@ impl Exchange {
 
     /// Takes a status that names this `serial`. None if no spec was ever sent.
     pub(super) fn on_status(&mut self, serial: u32) -> Option<(Reply, Sent)> {
+        self.outdated.retain(|it| it.0 > serial);
         let (reply, sent) = match self.state {
             State::Unsent => return None,
             State::Asked(sent) if sent.serial == serial => (Reply::Answer, sent),

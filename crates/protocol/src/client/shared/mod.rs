@@ -219,15 +219,28 @@ impl Shared {
         }
         let (suspicion, was_connected) =
             (self.detector.suspicion(peer), self.detector.is_connected(now, peer));
-        let was_prompt = self.detector.standing_delay(now, peer).is_zero();
+        let was_prompt = self.is_prompt(now, peer);
         if self.detector.on_answer(now, peer, asked) {
             tracing::debug!(?peer, silence = ?suspicion.map(|it| now - it.since), was_connected, "a suspect has answered");
             self.slow_start.on_return(now, peer, suspicion.map_or(Duration::ZERO, |it| now - it.since));
             self.health_changes.push(peer);
-        } else if was_prompt != self.detector.standing_delay(now, peer).is_zero() {
+        } else if was_prompt != self.is_prompt(now, peer) {
             self.health_changes.push(peer);
         }
         self.limit_far_round_trip();
+    }
+
+    /// Notes when an answer was `asked` for that a later question has outdated. A delayed peer may give no others.
+    pub fn on_stale_answer(&mut self, now: Time, peer: NodeId, asked: Time) {
+        let was_prompt = self.is_prompt(now, peer);
+        self.detector.time_answer(now, peer, asked);
+        if was_prompt != self.is_prompt(now, peer) {
+            self.health_changes.push(peer);
+        }
+    }
+
+    fn is_prompt(&self, now: Time, peer: NodeId) -> bool {
+        self.detector.standing_delay(now, peer).is_zero()
     }
 
     /// Notes that a peer held `blocks` when it answered what was `asked` then. That vouches for all of an advert that has them, or
