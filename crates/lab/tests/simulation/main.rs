@@ -5,6 +5,7 @@ mod busy_machines;
 mod charges;
 mod copies;
 mod cuts;
+mod delays;
 mod detours;
 mod drafts;
 mod hostile;
