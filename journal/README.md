@@ -63,6 +63,8 @@ Read these first, in this order.
 | [slow-start](slow-start.md) | on Linux, a socket has Reno until its first loss or long queue, since HyStart made replays crawl |
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
+| [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
+| [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
 
 ## Strangers
