@@ -11,8 +11,6 @@ use crate::{Advert, GenerateError, Message, NodeId, Span, Starving, Time};
 
 /// A client starts no new session for this long after one of its own was last seen to starve.
 const STARVATION_MEMORY: Duration = Duration::from_millis(500);
-/// A session reports at each of its inputs, and the holders are gone through no more often than this.
-const ROUND_SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Starvation {
@@ -22,7 +20,7 @@ pub(super) struct Starvation {
     lacking_witness: Option<(GenerateError, Time)>,
     /// When each peer was last told that a session starves.
     told_starving: FxHashMap<NodeId, Time>,
-    /// When the holders of each block were last gone through.
+    /// When the holders of each block were last gone through. A late client cannot do that at each input.
     rounds: FxHashMap<u16, Time>,
 }
 
@@ -43,7 +41,7 @@ impl Shared {
     /// advanced oldest first, so each peer hears of the oldest.
     pub fn report_starving(&mut self, now: Time, starving: Starving) {
         self.starvation.starving = Some((starving.span, now));
-        let (block, spacing) = (starving.span.start, ROUND_SPACING.max(self.rest_in_shortage() / 2));
+        let (block, spacing) = (starving.span.start, self.rest_in_shortage() / 2);
         if self.starvation.rounds.get(&block).is_some_and(|&at| now - at < spacing) {
             return;
         }
@@ -87,5 +85,23 @@ impl Shared {
         let lacking_witness =
             self.starvation.lacking_witness.as_ref().filter(|it| are_verified && is_recent(it.1));
         busy.or_else(|| lacking_witness.map(|it| it.0.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::testing::*;
+
+    fn told(lag_ms: u64) -> usize {
+        let mut shared = Shared::knowing((1..=100).map(|name| holder(name, ALL)));
+        shared.lag.observe(at(1000), Duration::from_millis(lag_ms));
+        shared.report_starving(at(1000), Starving { span: ALL, demand: progress().demand(false) });
+        shared.starvation.told_starving.len()
+    }
+
+    #[test]
+    fn the_later_a_starving_client_is_the_fewer_holders_it_dials() {
+        assert_eq!([0, 50].map(told), [65, 9]);
     }
 }
