@@ -113,6 +113,11 @@ impl Absentees {
             return Vec::new();
         }
         self.go_first_until = now + STARVING_LEASE;
+        self.take_newcomers()
+    }
+
+    /// All newcomers on probation, to make way for a session that starves. That may need longer for its token than they were to wait.
+    pub fn take_newcomers(&mut self) -> Vec<ReplicaId> {
         self.on_probation.drain(..).map(|(id, _)| id).collect()
     }
 

@@ -338,6 +338,9 @@ impl Server {
             let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };
             if self.reputation.believes_starving(now, owner, is_proven) {
                 self.admission.on_starving(now, owner.0, Starving { span, demand });
+                for id in self.absentees.take_newcomers() {
+                    self.evict(now, id, Refusal::Backlogged);
+                }
             } else {
                 self.admission.forget(owner.0);
             }
