@@ -1,5 +1,6 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod allocator;
 mod arguments;
 mod chat;
 mod completions;
@@ -46,7 +47,7 @@ use crate::output::Output;
 use crate::runtime::{block_on, block_on_cores};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Run one huge model on many volunteers' computers.
 #[derive(Parser)]
@@ -120,6 +121,10 @@ fn main() -> ExitCode {
     }
     if matches!(command, Command::Serve(_) | Command::Gateway(_) | Command::Up(_)) {
         stderr::never_block();
+    }
+    #[cfg(target_os = "linux")]
+    if matches!(command, Command::Serve(_) | Command::LabNode) {
+        allocator::huge_pages::use_for_small_blocks();
     }
     if let Some(threads) = threads {
         rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build_global().expect("threads can start");
