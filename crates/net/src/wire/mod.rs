@@ -30,7 +30,7 @@ use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Contact, Message, NodeId, SourceIp, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use warnings::Warnings;
 
 use crate::settings::DIAL_TIMEOUT;
@@ -61,6 +61,7 @@ pub enum WireEvent {
 
 /// All of a node's connections.
 pub struct Wire {
+    pub is_client: bool,
     hello: Hello,
     edge: Option<Arc<dyn Edge>>,
     channels: FxHashMap<ConnectionId, Channel>,
@@ -75,6 +76,8 @@ pub struct Wire {
     /// When it last looked for silent channels. `None` while none can be.
     last_look: Option<Time>,
     deliveries_taken: Time,
+    /// The nodes that may have yet to acknowledge something. Most connections are idle, and need no look.
+    unsettled: FxHashSet<NodeId>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The circuits that were closed for a direct connection, and may still bring messages.
@@ -91,6 +94,7 @@ pub struct Wire {
 impl Wire {
     pub fn new(hello: Hello, edge: Option<Arc<dyn Edge>>) -> Wire {
         Wire {
+            is_client: false,
             hello,
             edge,
             channels: FxHashMap::default(),
@@ -101,6 +105,7 @@ impl Wire {
             keep_warm: KeepWarm::default(),
             last_look: None,
             deliveries_taken: Time::ZERO,
+            unsettled: FxHashSet::default(),
             watched: Vec::new(),
             draining: Vec::new(),
             backpressured: Vec::new(),
@@ -129,8 +134,12 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
+        if channel.silence.is_settled() {
+            self.unsettled.insert(to);
+        }
         if let Frame::Message(message) = &frame {
             channel.silence.on_sent(now, message, address, cause);
+            channel.may_be_done = self.is_client && message.may_be_last();
         }
         self.last_look.get_or_insert(now);
         channel.reported.is_stale = true;
