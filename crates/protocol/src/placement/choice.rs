@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::coverage::{Coverage, affinity, blocks_with_fewer};
+use super::coverage::{Coverage, blocks_with_fewer, weight};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
@@ -28,6 +28,7 @@ pub(super) struct Situation<'a> {
     /// The live peers.
     pub others: Vec<&'a Advert>,
     pub blocks: u16,
+    pub position_bytes: u32,
     /// How many replicas sessions depend on here.
     pub replicas: usize,
     /// Whether to aim for whole chains in the peer's own region.
@@ -65,7 +66,7 @@ impl<'a> Situation<'a> {
         let ahead = self.coverage(Intents::LowerIdsWin);
         let best = self.coverage(Intents::MayComeTrue).best(target.len(), rng);
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
-        (!self.is_stale && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target))
+        (!self.is_stale && ahead.worth_to_newcomer(best) > RECHOOSE_GAIN * ahead.worth_to_newcomer(target))
             .then(|| self.best_after_rivals(target.len(), rivals.count().min(MAX_RIVALS), rng))
     }
 
@@ -149,7 +150,7 @@ impl<'a> Situation<'a> {
     /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
     /// each supposes that a random number of the others have picked first.
     fn best_after_rivals(&self, len: u16, rivals: usize, rng: &mut Rng) -> Span {
-        let mut taken: Vec<_> = self.with_affinity(Intents::MayComeTrue).collect();
+        let mut taken: Vec<_> = self.with_weights(Intents::MayComeTrue).collect();
         for _ in 0..rng.random_range(1..=rivals.max(1)) {
             taken.push((Coverage::new(self.blocks, taken.iter().copied()).best(len, rng), 1.0));
         }
@@ -171,18 +172,19 @@ impl<'a> Situation<'a> {
         })
     }
 
-    fn with_affinity(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
+    fn with_weights(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
         // A peer with sessions moves only for the whole swarm's sake, and leaves its neighbourhood to newcomers.
         let is_regional = self.is_regional && self.replicas == 0;
-        self.whereabouts(intents)
-            .map(move |(span, other)| (span, if is_regional { affinity(self.me, other) } else { 1.0 }))
+        self.whereabouts(intents).map(move |(span, other)| {
+            (span, if is_regional { weight(self.me, other, span, self.position_bytes) } else { 1.0 })
+        })
     }
 
     fn coverage(&self, intents: Intents) -> Coverage {
         let shortages = supply::shortages(self.blocks, self.me.cache_positions, self.whereabouts(intents));
         // Each of its own sessions would need a replay, in a swarm that is short already.
         let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
-        let coverage = Coverage::new(self.blocks, self.with_affinity(intents))
+        let coverage = Coverage::new(self.blocks, self.with_weights(intents))
             .with_need(shortages.into_iter().map(|it| weight * it));
         // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
         if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }

@@ -1,14 +1,14 @@
 //! What one more holder of a span would be worth to the swarm.
 //!
-//! A block is worth more the fewer holders it has, and holders are counted twice: all of them, and those that belong in
-//! the same chains as the peer that chooses (see [`affinity`]). So each region's peers, and its fast peers among
-//! themselves, come to hold whole chains. Between spans of about equal worth, the one that lines up with its neighbours wins.
+//! A block is worth more the fewer holders it has, and holders are counted twice: all of them, and by what they add to
+//! the chains near the peer that chooses (see [`weight`]). So each region's fast peers come to hold whole chains, and its
+//! slow ones fill in. Between spans of about equal worth, the one that lines up with its neighbours wins.
 
 use std::cmp::Reverse;
 
 use rand::RngExt;
 
-use super::seams;
+use super::seams::Seams;
 use crate::{Advert, Rng, Span};
 
 /// A block without a holder outweighs any number of thin ones.
@@ -26,34 +26,39 @@ const TILING_BONUS: f32 = 0.3;
 /// A rise in worth by this factor from one block to the next marks the end of a similar peer's span.
 const STEP: f32 = 1.12;
 
-/// With this many holders for each block, a swarm can afford to align its spans with the [`seams`]. It needs to only if
+/// With this many holders for each block, a swarm can afford to align its spans with the [`Seams`]. It needs to only if
 /// its spans differ in length.
 const HOLDERS_FOR_SEAMS: f32 = 5.0;
-/// How steeply a span loses worth by the share of it that lies beyond its outermost seams.
-const OVERHANG_POWER: f32 = 3.0;
-/// Few spans can include the first or the last block, so those blocks are sought out this much more.
-const EDGE_WORTH: f32 = 1.5;
+/// Peers are compared by their time for a batch of this many rows, which is a busy one's.
+const BATCH_ROWS: f32 = 32.0;
+/// No peer counts for more than this many like the one that chooses, since its blocks must be able to lose it.
+const MOST_WEIGHT: f32 = 3.0;
 
 /// How well the other peers hold each block.
 pub(super) struct Coverage {
     holders: Vec<u16>,
-    /// The same, with each holder counted by its [`affinity`].
-    similar: Vec<f32>,
+    /// The same, with each holder counted by its [`weight`].
+    nearby: Vec<f32>,
     /// Further worth, as for a block that is short of KV cache.
     need: Vec<f32>,
-    has_seams: bool,
+    seams: Option<Seams>,
     /// How many holders the thinnest blocks have, if the peer that chooses is to complete the first or the second chain.
     thinnest: Option<u16>,
 }
 
-/// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about equally fast. A full
-/// peer counts for less, so that new peers go where the demand is.
-pub(super) fn affinity(me: &Advert, other: &Advert) -> f32 {
+/// How many peers like `me` the `other` is worth to the chains near `me`. Sessions crowd to the faster of two peers, so
+/// speed counts squared. A full peer counts for less, so that new peers go where the demand is.
+pub(super) fn weight(me: &Advert, other: &Advert, span: Span, position_bytes: u32) -> f32 {
     let Some((mine, its)) = me.coordinates.zip(other.coordinates) else { return 0.0 };
     let nearness = 1.0 / (1.0 + (mine.apart(&its) / (mine.height + its.height + 5.0)).powi(4));
-    let (a, b) = (me.load.cost.block_ms(1.0) + 1e-3, other.load.cost.block_ms(1.0) + 1e-3);
+    // Each row leaves twice: for the next hop, and for that hop's standby.
+    let batch_ms = |peer: &Advert| {
+        f32::from(span.len()) * peer.load.cost.block_ms(BATCH_ROWS)
+            + 2.0 * BATCH_ROWS * peer.link.up_ms(position_bytes)
+            + 1e-3
+    };
     let fill = if other.load.sessions == 0 { 0.0 } else { other.fill() };
-    nearness * (a.min(b) / a.max(b)).powi(8) * (1.0 - fill / 4.0)
+    nearness * (batch_ms(me) / batch_ms(other)).powi(2).min(MOST_WEIGHT) * (1.0 - fill / 4.0)
 }
 
 /// The runs of blocks in `within` that fewer than `enough` of `spans` hold. It stops reading `spans` once there are none.
@@ -80,19 +85,20 @@ pub(crate) fn blocks_with_fewer(enough: u16, within: Span, spans: impl Iterator<
 }
 
 impl Coverage {
-    /// From each other peer's span and affinity.
+    /// From each other peer's span and [`weight`].
     pub fn new(blocks: u16, peers: impl Iterator<Item = (Span, f32)>) -> Coverage {
         let peers: Vec<_> = peers.collect();
         let held: f32 = peers.iter().map(|(span, _)| f32::from(span.len())).sum();
         let lens = || peers.iter().map(|(span, _)| span.len()).filter(|&len| len > 0);
         let has_seams = held >= HOLDERS_FOR_SEAMS * f32::from(blocks) && lens().min() != lens().max();
-        let (mut holders, mut similar) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
-        for (span, affinity) in peers {
+        let (mut holders, mut nearby) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
+        for &(span, weight) in &peers {
             holders[span.indices()].iter_mut().for_each(|count| *count += 1);
-            let core = if has_seams { seams::core(span, blocks) } else { span };
-            similar[core.indices()].iter_mut().for_each(|sum| *sum += affinity);
+            nearby[span.indices()].iter_mut().for_each(|sum| *sum += weight);
         }
-        Coverage { holders, similar, need: vec![0.0; blocks.into()], has_seams, thinnest: None }
+        // A block that lacks a holder or a standby goes before any seam.
+        let seams = (has_seams && holders.iter().all(|&count| count > 1)).then(|| Seams::new(blocks, &peers));
+        Coverage { holders, nearby, need: vec![0.0; blocks.into()], seams, thinnest: None }
     }
 
     /// Adds what more cache would be worth in each block.
@@ -111,17 +117,18 @@ impl Coverage {
 
     /// What the swarm gains from one more holder of `span`. The fewer a block has, the more.
     pub fn worth(&self, span: Span) -> f32 {
-        let core = if self.has_seams { seams::core(span, self.blocks()) } else { span };
-        let fit = (f32::from(core.len() + 1) / f32::from(span.len() + 1)).powf(OVERHANG_POWER);
-        span.blocks().map(|block| self.worth_of(block)).sum::<f32>() * fit
+        span.blocks().map(|block| self.worth_of(block)).sum()
+    }
+
+    /// The same to a peer that has yet to load anything, and so can meet its neighbours at no cost.
+    pub fn worth_to_newcomer(&self, span: Span) -> f32 {
+        self.worth(span) * self.seams.as_ref().map_or(1.0, |seams| seams.fit(span))
     }
 
     /// The span of `len` blocks that is worth most. Ties fall at random, so that peers who choose at the
     /// same moment spread out.
     pub fn best(&self, len: u16, rng: &mut Rng) -> Span {
         let len = len.min(self.blocks());
-        let mean =
-            (0..self.blocks()).map(|block| self.worth_of(block)).sum::<f32>() / f32::from(self.blocks());
         let mut best = ((Reverse(usize::MAX), 0.0), Span::new(0, len));
         // Where coverage last stepped down: spans laid end to end from there tile what follows.
         let mut step = 0;
@@ -130,8 +137,11 @@ impl Coverage {
                 step = start;
             }
             let span = Span::new(start, start + len);
-            let fit = if self.has_seams { self.evenness(span, mean) } else { self.tiling(span, step) };
-            let score = self.worth(span) * (fit + TILING_BONUS * rng.random::<f32>() / 2.0);
+            let fit = match (&self.seams, TILING_BONUS * rng.random::<f32>() / 2.0) {
+                (Some(seams), noise) => seams.fit(span) * (1.0 + noise),
+                (None, noise) => self.tiling(span, step) + noise,
+            };
+            let score = self.worth(span) * fit;
             let rank = (Reverse(self.spans_still_needed(span)), score);
             if rank > best.0 {
                 best = (rank, span);
@@ -164,7 +174,7 @@ impl Coverage {
             count => {
                 f32::from(count).powi(-2) * (ENOUGH_HOLDERS / f32::from(count)).min(1.0).powi(2)
                     + self.need[usize::from(block)]
-                    + REGIONAL_WORTH * (self.similar[usize::from(block)] + 0.5).powi(-2)
+                    + REGIONAL_WORTH * (self.nearby[usize::from(block)] + 0.5).powi(-2)
             }
         }
     }
@@ -177,22 +187,6 @@ impl Coverage {
         let is_in_step = (span.start - step).is_multiple_of(span.len());
         1.0 + TILING_BONUS
             * (f32::from(is_in_step) + f32::from(span.start == step) / 4.0 + f32::from(meets_next) / 4.0)
-    }
-
-    /// A factor that is over 1 if the span's outermost seams even out steps in coverage, and under 1 if they deepen
-    /// them. Coverage is flat where as many spans begin as end. At the model's ends, the `mean` worth of a block stands
-    /// in for the missing neighbour.
-    fn evenness(&self, span: Span, mean: f32) -> f32 {
-        let core = seams::core(span, self.blocks());
-        if core.is_empty() {
-            return 1.0;
-        }
-        let beyond = |block: Option<u16>| {
-            block.filter(|&it| it < self.blocks()).map_or(mean / EDGE_WORTH, |it| self.worth_of(it))
-        };
-        let (before, after) = (beyond(core.start.checked_sub(1)), beyond(Some(core.end)));
-        let evens = |inside: u16, outside: f32| (self.worth_of(inside) / outside).clamp(0.5, 2.0).sqrt();
-        evens(core.start, before) * evens(core.end - 1, after)
     }
 }
 

@@ -1,25 +1,64 @@
-//! *Seams*: the block boundaries at which peers prefer their spans to begin and end.
+//! *Seams*: the block boundaries at which the spans of a peer's neighbours begin and end.
 //!
-//! If spans end where many others begin, chains need no short hops to bridge the offsets, and a lost hop has holders that
-//! replace it one for one. An even grid would waste up to a whole step of it in every span. With uneven steps, every
-//! length of span has some places where it fits exactly, or misses by one block.
+//! A chain uses its hops' whole spans only if as much capacity begins at each boundary as ends there. So a peer prefers
+//! to begin where more ends than begins, and to end where more begins. It also prefers boundaries that many use, since
+//! a lost hop then has holders that replace it one for one.
 
 use crate::Span;
 
-/// The blocks from each seam to the next, over and over, from both ends of the model towards its middle. Only one seam can be
-/// the other end of a span that holds an end, so that is where the steps must be short.
-const STEPS: [u16; 6] = [4, 3, 4, 4, 5, 4];
+/// Carrying on from one peer's loose end is worth as much as blocks that have this many holders fewer.
+const LOOSE_END_WORTH: f32 = 0.75;
+/// One peer carries on from few others, so more loose ends than this make a boundary no better.
+const MOST_LOOSE_ENDS: f32 = 2.0;
 
-/// The longest part of `span` that runs from one seam to another, in a model of `blocks`. It may be empty.
-pub(super) fn core(span: Span, blocks: u16) -> Span {
-    let mut seams = (span.start..=span.end).filter(|&boundary| is_seam(boundary.min(blocks - boundary)));
-    let start = seams.next().unwrap_or(span.end);
-    Span::new(start, seams.next_back().unwrap_or(start))
+/// All figures count each peer by its weight.
+pub(super) struct Seams {
+    /// For each boundary, the peers that begin there and those that end there.
+    starts: Vec<f32>,
+    ends: Vec<f32>,
+    /// The holders of the mean block.
+    holders: f32,
+    /// The starts and ends at the mean boundary.
+    usual: f32,
 }
 
-fn is_seam(from_end: u16) -> bool {
-    let offsets = STEPS.iter().scan(0, |end, &step| Some(std::mem::replace(end, *end + step)));
-    offsets.into_iter().any(|offset| offset == from_end % STEPS.iter().sum::<u16>())
+impl Seams {
+    pub fn new(blocks: u16, peers: &[(Span, f32)]) -> Seams {
+        let none = vec![0.0; usize::from(blocks) + 1];
+        let mut seams = Seams { starts: none.clone(), ends: none, holders: 0.0, usual: 0.0 };
+        for &(span, weight) in peers.iter().filter(|(span, _)| !span.is_empty()) {
+            seams.starts[usize::from(span.start)] += weight;
+            seams.ends[usize::from(span.end)] += weight;
+            seams.holders += weight * f32::from(span.len()) / f32::from(blocks);
+            seams.usual += weight * 2.0 / f32::from(blocks);
+        }
+        seams
+    }
+
+    /// A factor on the worth of `span`: over 1 if it meets its neighbours, and under 1 if it adds to loose ends.
+    pub fn fit(&self, span: Span) -> f32 {
+        let [start, end] = [span.start, span.end].map(usize::from);
+        let met = self.loose_ends(start) - self.loose_ends(end);
+        let holders_fewer = LOOSE_END_WORTH * met + self.popularity(start) + self.popularity(end);
+        // A block's worth falls with the square of its holders.
+        let ratio = 1.0 + holders_fewer.abs() / (self.holders + MOST_LOOSE_ENDS / 2.0);
+        ratio.powi(if holders_fewer < 0.0 { -2 } else { 2 })
+    }
+
+    /// How many more peers end at `boundary` than begin there. Chains begin and end at the model's own ends, where there
+    /// should be enough peers for the next chains too: few spans can include those blocks.
+    fn loose_ends(&self, boundary: usize) -> f32 {
+        let chains = self.holders + self.holders.min(MOST_LOOSE_ENDS);
+        let ends = if boundary == 0 { chains } else { self.ends[boundary] };
+        let starts = if boundary + 1 == self.starts.len() { chains } else { self.starts[boundary] };
+        (ends - starts).clamp(-MOST_LOOSE_ENDS, MOST_LOOSE_ENDS)
+    }
+
+    /// From 0 for a boundary that nobody uses, towards 1.
+    fn popularity(&self, boundary: usize) -> f32 {
+        let users = self.starts[boundary] + self.ends[boundary];
+        users / (users + self.usual + 0.1)
+    }
 }
 
 #[cfg(test)]
@@ -27,10 +66,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_short_span_fits_somewhere_or_misses_by_one() {
-        for len in 3..=22 {
-            let best = (24..48).map(|start| core(Span::new(start, start + len), 200).len()).max();
-            assert!(best >= Some(len - 1), "{len} blocks keep {best:?}");
-        }
+    fn a_span_fits_best_between_two_loose_ends_and_next_best_where_others_meet() {
+        let peers = [0..10, 10..20, 20..30, 30..40, 0..13, 23..40].map(|blocks| (Span::from(blocks), 1.0));
+        let fits = [13..23, 10..20, 16..26, 3..13].map(|blocks| Seams::new(40, &peers).fit(blocks.into()));
+        assert!(fits.is_sorted_by(|a, b| a > b), "{fits:?}");
     }
 }
