@@ -63,11 +63,19 @@ impl<'a> Situation<'a> {
 
     /// Another span for a joining peer that has announced `target`, if peers with lower ids have taken that.
     pub fn rechoose(&self, target: Span, rng: &mut Rng) -> Option<Span> {
-        let ahead = self.coverage(Intents::LowerIdsWin);
-        let best = self.coverage(Intents::MayComeTrue).best(target.len(), rng);
+        let [ahead, all] = [Intents::LowerIdsWin, Intents::MayComeTrue].map(|it| self.coverage(it));
+        let best = all.best(target.len(), rng);
+        let is_better =
+            |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
+        // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
+        let likeness = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
+            weight if all.has_seams() => weight.min(weight.recip()),
+            _ => 1.0,
+        };
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
-        (!self.is_stale && ahead.worth_to_newcomer(best) > RECHOOSE_GAIN * ahead.worth_to_newcomer(target))
-            .then(|| self.best_after_rivals(target.len(), rivals.count().min(MAX_RIVALS), rng))
+        let rivals = rivals.map(likeness).sum::<f32>().round() as usize;
+        (!self.is_stale && is_better(&ahead) && (!all.has_seams() || is_better(&all)))
+            .then(|| self.best_after_rivals(target.len(), rivals.min(MAX_RIVALS), rng))
     }
 
     /// A span that is worth moving to, for a peer that serves.

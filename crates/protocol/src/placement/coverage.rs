@@ -115,6 +115,11 @@ impl Coverage {
         self
     }
 
+    /// Whether the swarm is held well enough for [`Seams`] to count.
+    pub fn has_seams(&self) -> bool {
+        self.seams.is_some()
+    }
+
     /// What the swarm gains from one more holder of `span`. The fewer a block has, the more.
     pub fn worth(&self, span: Span) -> f32 {
         span.blocks().map(|block| self.worth_of(block)).sum()
@@ -202,6 +207,20 @@ mod tests {
         let holders = |span, near, far| [vec![(span, 1.0); near], vec![(span, 0.0); far]].concat();
         let coverage = Coverage::new(16, [holders(thin, 3, 7), holders(thick, 6, 4)].concat().into_iter());
         assert!(coverage.worth(thin) > 2.0 * coverage.worth(thick));
+    }
+
+    #[test]
+    fn a_peer_hardly_counts_one_that_is_far_or_much_slower_in_its_blocks_or_its_uplink() {
+        let me = Advert::idle(1, Span::new(0, 8), 1.0);
+        let far = Advert {
+            coordinates: Some(crate::Coordinates { point: [100.0; 3], height: 10.0 }),
+            ..me.clone()
+        };
+        let thin = Advert { link: crate::Link { up_mbit: 20.0, ..me.link }, ..me.clone() };
+        let slow = Advert::idle(2, me.span, 20.0);
+        let weight = |me, other| weight(me, other, Span::new(0, 8), 16384);
+        assert!([&far, &thin, &slow].into_iter().all(|other| weight(&me, other) < 0.05));
+        assert_eq!([weight(&me, &me), weight(&thin, &me)], [1.0, MOST_WEIGHT]);
     }
 
     #[test]
