@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::coverage::{Coverage, blocks_with_fewer, weight};
+use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
@@ -68,12 +68,12 @@ impl<'a> Situation<'a> {
         let is_better =
             |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
         // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
-        let likeness = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
-            weight if all.has_seams() => weight.min(weight.recip()),
+        let rivalry = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
+            weight if all.has_seams() => likeness(weight),
             _ => 1.0,
         };
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
-        let rivals = rivals.map(likeness).sum::<f32>().round() as usize;
+        let rivals = rivals.map(rivalry).sum::<f32>().round() as usize;
         (!self.is_stale && is_better(&ahead) && (!all.has_seams() || is_better(&all)))
             .then(|| self.best_after_rivals(target.len(), rivals.min(MAX_RIVALS), rng))
     }
@@ -146,7 +146,7 @@ impl<'a> Situation<'a> {
 
     fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
         let gain = if self.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-        coverage.worth(target) > gain * coverage.worth(self.me.span)
+        coverage.is_better_by(gain, target, self.me.span)
     }
 
     fn slide(&self, intents: Intents) -> Option<Span> {
