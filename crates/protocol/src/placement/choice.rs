@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::coverage::{Coverage, affinity, blocks_with_fewer};
+use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
@@ -28,6 +28,7 @@ pub(super) struct Situation<'a> {
     /// The live peers.
     pub others: Vec<&'a Advert>,
     pub blocks: u16,
+    pub position_bytes: u32,
     /// How many replicas sessions depend on here.
     pub replicas: usize,
     /// Whether to aim for whole chains in the peer's own region.
@@ -62,11 +63,19 @@ impl<'a> Situation<'a> {
 
     /// Another span for a joining peer that has announced `target`, if peers with lower ids have taken that.
     pub fn rechoose(&self, target: Span, rng: &mut Rng) -> Option<Span> {
-        let ahead = self.coverage(Intents::LowerIdsWin);
-        let best = self.coverage(Intents::MayComeTrue).best(target.len(), rng);
+        let [ahead, all] = [Intents::LowerIdsWin, Intents::MayComeTrue].map(|it| self.coverage(it));
+        let best = all.best(target.len(), rng);
+        let is_better =
+            |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
+        // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
+        let rivalry = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
+            weight if all.has_seams() => likeness(weight),
+            _ => 1.0,
+        };
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
-        (!self.is_stale && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target))
-            .then(|| self.best_after_rivals(target.len(), rivals.count().min(MAX_RIVALS), rng))
+        let rivals = rivals.map(rivalry).sum::<f32>().round() as usize;
+        (!self.is_stale && is_better(&ahead) && (!all.has_seams() || is_better(&all)))
+            .then(|| self.best_after_rivals(target.len(), rivals.min(MAX_RIVALS), rng))
     }
 
     /// A span that is worth moving to, for a peer that serves.
@@ -137,7 +146,7 @@ impl<'a> Situation<'a> {
 
     fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
         let gain = if self.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-        coverage.worth(target) > gain * coverage.worth(self.me.span)
+        coverage.is_better_by(gain, target, self.me.span)
     }
 
     fn slide(&self, intents: Intents) -> Option<Span> {
@@ -149,7 +158,7 @@ impl<'a> Situation<'a> {
     /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
     /// each supposes that a random number of the others have picked first.
     fn best_after_rivals(&self, len: u16, rivals: usize, rng: &mut Rng) -> Span {
-        let mut taken: Vec<_> = self.with_affinity(Intents::MayComeTrue).collect();
+        let mut taken: Vec<_> = self.with_weights(Intents::MayComeTrue).collect();
         for _ in 0..rng.random_range(1..=rivals.max(1)) {
             taken.push((Coverage::new(self.blocks, taken.iter().copied()).best(len, rng), 1.0));
         }
@@ -171,18 +180,19 @@ impl<'a> Situation<'a> {
         })
     }
 
-    fn with_affinity(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
+    fn with_weights(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
         // A peer with sessions moves only for the whole swarm's sake, and leaves its neighbourhood to newcomers.
         let is_regional = self.is_regional && self.replicas == 0;
-        self.whereabouts(intents)
-            .map(move |(span, other)| (span, if is_regional { affinity(self.me, other) } else { 1.0 }))
+        self.whereabouts(intents).map(move |(span, other)| {
+            (span, if is_regional { weight(self.me, other, span, self.position_bytes) } else { 1.0 })
+        })
     }
 
     fn coverage(&self, intents: Intents) -> Coverage {
         let shortages = supply::shortages(self.blocks, self.me.cache_positions, self.whereabouts(intents));
         // Each of its own sessions would need a replay, in a swarm that is short already.
         let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
-        let coverage = Coverage::new(self.blocks, self.with_affinity(intents))
+        let coverage = Coverage::new(self.blocks, self.with_weights(intents))
             .with_need(shortages.into_iter().map(|it| weight * it));
         // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
         if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }
