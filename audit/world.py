@@ -560,7 +560,9 @@ class World:
                 )
                 response = connection.getresponse()
                 is_json = response.headers.get_content_type() == "application/json"
-                return response.status, json.load(response) if is_json else response.read().decode(errors="replace")
+                if (answer := response.read()).startswith(b"\x93NUMPY"):
+                    return response.status, answer
+                return response.status, json.loads(answer) if is_json else answer.decode(errors="replace")
             except (OSError, http.client.HTTPException) as error:
                 return 0, repr(error)
             finally:

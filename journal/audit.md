@@ -3,6 +3,10 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## With drafts on by default, seeds 1401 to 1414
+
+The seeds were named beforehand: 1401 and 1402 for the new worlds' first runs; on bba992c4, 1403 with the default drafter and 1404 with `seeded:2`; on the last build, 1411 and 1413 with the default, and 1412 and 1414 with `seeded:2`.
+
 ## 680bf713, seeds 1311 to 1322
 
 An optimised dev build with drafts and alarms. **29 runs, 12,386 sessions, 833,070 tokens and 472 faults. No token or digest was wrong,** and no node died. 24 runs broke nothing.

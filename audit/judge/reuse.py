@@ -27,6 +27,9 @@ def judge_one(v: Verdict, truth: Truth, s: Json, earlier: list[Json]) -> None:
     cached = cached_tokens(s)
     own = max((shared(s, other) for other in earlier), default=0)
     v.hold("38", cached <= own, "more cached tokens than its gateway and key had sent", s, lambda: f"{cached}, not {own}")
+    if any("interventions" in it["ask"] for it in (s, *earlier)):
+        alike = max((shared(s, other) for other in earlier if other["ask"].get("interventions") == s["ask"].get("interventions")), default=0)
+        v.hold("100", cached <= alike, "it reused the KV cache of other interventions", s, lambda: f"{cached}, not {alike}")
     if is_verified(s):
         confirmed = max((shared(s, other) for other in earlier if is_verified(other) and unverified(other) <= unverified(s)), default=0)
         v.hold("88", cached <= confirmed, "it verified blocks on unverified KV cache", s, lambda: f"{cached}, not {confirmed}")

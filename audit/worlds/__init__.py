@@ -17,7 +17,7 @@ from world import World
 
 # Each adds to WORLDS.
 from . import commands, copies, cuts, departed, drafts, faults, hostile, intruders, promptness, public  # noqa: F401
-from . import requests, routers, scarcity, stories, volunteers  # noqa: F401
+from . import requests, routers, scarcity, sharing, steering, stories, streams, uplinks, volunteers  # noqa: F401
 from .common import WORLDS
 
 LIMIT_S, STORY_LIMIT_S = 225, 1200
@@ -36,6 +36,7 @@ SAMPLING = (
     "frequency_penalty",
     "presence_penalty",
     "logit_bias",
+    "interventions",
 )
 
 
