@@ -15,7 +15,8 @@ def cached_tokens(s: Json) -> int:
 
 def judge_reuse(v: Verdict, truth: Truth) -> None:
     scopes = defaultdict(list)
-    for s in truth.r["sessions"]:
+    # Requests that are recorded as no session leave KV cache too.
+    for s in truth.r["sessions"] + [probe for probe in truth.r["probes"] if probe["kind"] == "prompt"]:
         scopes[s["client"], s.get("key"), s["ask"]["prompt"][0]].append(s)
     for scope in scopes.values():
         for s in scope:

@@ -91,7 +91,8 @@ async def batches(w: World) -> None:
         await node.reader
         whole = answers.read_bytes().split(b"\n")[:-1]
         w.expect("106", "an answer that was written is lost or changed", whole[: len(kept)] == kept, True)
-        told = node.said.get("progress", {}).get("done", 0)
+        # Its count includes the line that fails.
+        told = node.said.get("progress", {}).get("done", 0) - ("line_failed" in node.said)
         w.expect("106", "fewer answers are there than it had told of", min(len(whole), told), told)
         kept[:] = whole
         return node

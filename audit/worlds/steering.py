@@ -29,8 +29,12 @@ async def steering(w: World) -> None:
 
     async def ask() -> None:
         common = {"prompt": w.random.choice(stems) + w.ask(1, (1, 8))["prompt"], "interventions": w.random.choice(lists)}
-        await w.random.choice([complete, choose, score, embed, read_states])(w, claims, gateway, common)
+        if (way := w.random.choice([complete, choose, score, embed, read_states])) is not complete:
+            w.probes.append(dict(kind="prompt", asked=w.now(), client=w.current[gateway].index, ask=common, tokens=[], notes=[]))
+        await way(w, claims, gateway, common)
 
+    for interventions in lists:
+        await complete(w, claims, gateway, {"prompt": [1] * 150, "interventions": interventions})
     await ask_through_faults(w, 8, ask)
     await claims.settle()
 
