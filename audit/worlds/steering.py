@@ -30,7 +30,8 @@ async def steering(w: World) -> None:
     async def ask() -> None:
         common = {"prompt": w.random.choice(stems) + w.ask(1, (1, 8))["prompt"], "interventions": w.random.choice(lists)}
         if (way := w.random.choice([complete, choose, score, embed, read_states])) is not complete:
-            w.probes.append(dict(kind="prompt", asked=w.now(), client=w.current[gateway].index, ask=common, tokens=[], notes=[]))
+            sent = {"asked": w.now(), "client": w.current[gateway].index, "ask": common}
+            w.probes.append({"kind": "prompt", **sent, "tokens": [], "notes": []})
         await way(w, claims, gateway, common)
 
     for interventions in lists:
