@@ -34,6 +34,8 @@ Bulk is handed over in pieces no larger than what one report has ever counted, s
 | the first estimate alone | 1,100 | 0 | 1.0 |
 | **the final one, with the client's window and patience** | 1,150 | 0 | 0.8 |
 
+Two more runs of it had no such notice, and longest waits of 0.7 and 2.6 s.
+
 | `thin-uplinks.toml`, simulated, seeds 21 to 28 | tokens a second: told / not told | mean `pause_p99`, s |
 | --- | --- | --- |
 | 1 Mbit/s | 16.4 / 13.6 | 0.2 / 2.4 |
@@ -53,7 +55,7 @@ With reports to all peers, no estimate fell in one run each of the small `overlo
 
 The window and the patience were not measured apart. Both begin where 32 kB take over 60 ms, under 4.4 Mbit/s.
 As processes, `taps` on seeds 1209, 1311 and 1312 went from ten waits of over 10 s and two false `no_holder` to none, and its longest wait from 13.2 to 3.8 s. Peers were suspected 15 times.
-Those runs had the second row, and shorter turns for the streams under `--bandwidth`: one of 8 kB had held up all others for 260 ms. All six were short of CPU.
+Those runs had the second row, and shorter turns for the streams under `--bandwidth`: one of 8 kB had held up all others for 260 ms. The final design held on two fresh seeds, 1401 and 1402. All these runs were short of CPU.
 
 ## What failed
 
@@ -69,4 +71,6 @@ Two designs were only thought through. Backpressure alone cannot tell a thin upl
 
 - **A peer still looks dead while it first learns.** TCP's buffers hold 96 kB for each reader. At 1 Mbit/s the gateway suspected peers 18 times in a run, and where that was traced, all in the first 10 s.
 - A router with fair queues or a very short buffer shows no common queue, so nothing is learnt behind it. Nor is anything on Windows or macOS, or of a downlink, or of a client's link.
+- In `cold:1209` a follow-up whose peer was lost between two turns still waits 14.5 s for its first token, as before. Not traced.
+- `thin-uplinks.toml` fills its links, and about one run in ten refuses a session, whether or not its peers are told. So its test fails with `REDRAW=4`, where they are told.
 - Rows that a client passes on over a bridge are outside the window.

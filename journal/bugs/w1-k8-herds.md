@@ -57,6 +57,7 @@ A herd that reached its copies at once, and then went to and fro between two hol
 One tap is also too few where it takes *three* smaller peers to replace a rig. On seed 4 of the small `chats`, a rig with blocks 11..25 vanished, and its region's desktops held 7..16, 14..22 and 20..30 at most.
 Every pair that could replace it included one of three other rigs. About a third of its 66 sessions had no standby, and many of the rest had a chain of three, of which the last was still filling.
 The one rig that held the whole span took 22 of them, many with cold copies. Three of those waited 10.3 to 12.1 s, and one that replayed through three peers 11.5 s. A second tap has not been tried.
+A later draw of that seed has no long wait, though nothing here was mended. Seeds 11 to 13 then had 0, 0 and 1.
 
 **Test.** `a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
