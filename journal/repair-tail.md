@@ -25,11 +25,12 @@ So the mean warm failover is at [the least that it can take](alarms.md#the-least
 | design | waits over 1 / 1.5 / 2 / 5 s | `pause_p99`, s | what it is aimed at |
 | --- | --- | --- | --- |
 | before | 379 / 179 / 112 / 14 | 3.9 | |
-| **the deadline** alone | 286 / 155 / 101 / 19 | 3.9 | warm failovers of over 1.5 s: 47 → 20 |
-| that, **slow start**, and an alarm has the hop's standbys asked too | 245 / 103 / 54 / 2 | 3.1 | replays of rows that the client had saved: a median of 0.64 → 0.44 s, and 12 → 4 of about 40 over a second |
+| the deadline alone | 286 / 155 / 101 / 19 | 3.9 | warm failovers of over 1.5 s: 47 → 20 |
+| that, slow start, and an alarm has the hop's standbys asked too | 245 / 103 / 54 / 2 | 3.1 | replays of rows that the client had saved: a median of 0.64 → 0.44 s, and 12 → 4 of about 40 over a second |
 | those, and no slow start in the deadline, beside other changes to the planner | 239 / 125 / 87 / 30 | 4.0 | |
+| **as it is now**: the deadline and slow start, beside those other changes | 279 / 148 / 91 / 11 | 3.7 | |
 
-The waits of over 2 s are mostly seed 13's, which had 53, 55, 18 and 68. So **no gain in `pause_p99` is shown**. On seeds 1 and 2, the 167 waits of over a second became 124 with the deadline alone,
+The waits of over 2 s are mostly seed 13's, which had 53, 55, 18, 68 and 46. So **no gain in `pause_p99` is shown**. On seeds 1 and 2, the 167 waits of over a second became 124 with the deadline alone,
 160 with the standbys asked alone, and 188 with slow start alone.
 
 Two of the four were taken back, and are in the history. With the standbys asked, a cut between peers 200 ms apart was called `capacity`. Without slow start in the deadline, a flapping link was called
