@@ -13,6 +13,6 @@ With the first alone, the test's session waited 8 s, and 11 s on one redraw of f
 
 **Test.** `a_session_leaves_a_standby_that_had_claimed_more_rows_than_it_has` and its neighbours, in `crates/protocol/tests/strangers/overstatements.rs`.
 
-**Attacked.** Not independently. A standby that never contradicts itself is left too, but [late](k18b-a-deaf-standby-far-away.md).
+**Attacked.** Not independently. `--forge copies` fails none of seeds 0 to 399. A standby that never contradicts itself is left too, but [late](k18b-a-deaf-standby-far-away.md).
 
 **Cost.** None.
