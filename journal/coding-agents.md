@@ -39,7 +39,7 @@ was done, the pause and the number of peers showed two ways to lose the work, bo
 We first took the second for a race between the hang-up and the retry, and made a request wait up to 1 s for an older twin to end. That did not cure it. It stays, since a proxy may well deliver the two in that order, but
 we have not seen that. Recounting the peer's load at the close would come too late for a retry that is planned at once.
 
-The same check frees the KV cache of an ordinary follow-up that it turns down. That was left alone, and may matter under load.
+The same check freed the KV cache of an ordinary follow-up that it turned down. [That is now kept](long-contexts.md).
 
 ## What they send
 
