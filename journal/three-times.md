@@ -34,9 +34,9 @@ traffic passed through tunnels. Those took about 1.6 of a machine's 8 cores, and
 | routes a session | 26 | 6.6 | 6.8 | |
 | timers late, p99 of the worst machine, ms | 70 | 19 | 23 | |
 
-27 machines ran peers, and 8 clients. In both runs, what broke did so while the hypervisor took 55% of one machine. Why the pace is worse after is not known.
+27 machines ran peers, and 8 clients. In both runs, what broke did so while the hypervisor took 55% of one machine. Why the pace is worse after is not known: half of what the slowest sessions lost is distance, which includes the tunnels.
 
-With faults, 27 and 8 were dealt out otherwise, to give asia 5 and 3. Two machines with 170 peers fell silent and lost their power at 131 s, for 32 s. Asia was cut off from 213 to 243 s.
+With faults, 27 and 8 were dealt out otherwise, to give asia 5 and 3. Two machines with 168 peers fell silent and lost their power at 131 s, for 32 s. Asia was cut off from 213 to 243 s.
 Those times are from packets that all machines sent each other ten times a second. The cut came 1.8 s later than it was ordered, and judged by the order's time, four true routes looked false.
 
 | with faults, seed 9105 | before | after |
