@@ -37,11 +37,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 329
+## Fixed: 332
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
+- [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)

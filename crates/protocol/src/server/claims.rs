@@ -73,6 +73,7 @@ impl Server {
         }
         self.reputation.on_settled(now, replica.source_ip, replica.debt());
         self.batcher.dequeue(replica);
+        self.uplink.on_closed(id);
         replica.close(now, &mut self.out);
         replica.lease.on_closed(now);
         self.table.retain(now, id);
@@ -119,6 +120,7 @@ impl Server {
             self.on_default(now, replica.owner(), part);
         }
         self.batcher.dequeue(&mut replica);
+        self.uplink.on_closed(id);
         replica.close(now, &mut self.out);
         self.out.outbox.push(now, Output::Work(Work::Free(replica.slot)));
     }

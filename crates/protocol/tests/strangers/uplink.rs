@@ -79,3 +79,22 @@ fn newcomers_are_refused_once_steps_and_copies_claim_most_of_the_uplink() {
     });
     assert!(admitted[1] < admitted[0], "{admitted:?}");
 }
+
+#[test]
+fn a_replay_that_was_announced_and_then_closed_is_in_nobody_s_quote() {
+    let is_queued = [false, true].map(|is_closed| {
+        let mut bench = Bench::new();
+        let [mut first, mut second] = [(); 2].map(|()| bench.spec(200, REPAIR));
+        for spec in [&mut first, &mut second] {
+            bench.start(CLIENT, spec.clone(), 200).unwrap();
+            (spec.serial, spec.demand.owed_rows) = (spec.serial + 1, 200);
+        }
+        bench.wait(1.0);
+        bench.give(CLIENT, &first).unwrap();
+        if is_closed {
+            bench.say(CLIENT, Message::Close { id: first.id, retain: false });
+        }
+        bench.give(CLIENT, &second).unwrap().queue_ms > 200
+    });
+    assert_eq!(is_queued, [true, false]);
+}
