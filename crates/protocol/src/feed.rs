@@ -10,6 +10,8 @@ use crate::{Class, Rows, Subscription, Time};
 
 /// Background rows wait until there are this many: fewer messages, against more to catch up on in a failover.
 pub(crate) const BACKGROUND_ROWS: u32 = 8;
+/// A standby that keeps up may let so many more gather before it computes them.
+pub(crate) const GATHERED_ROWS: u32 = 48;
 /// A reader that has had no rows for this many tokens' time may ask its source what has become of them.
 pub(crate) const OVERDUE_STEPS: f32 = 2.0;
 

@@ -6,11 +6,24 @@
 use std::time::Duration;
 
 use super::budget::Budget;
-use crate::Time;
-use crate::limits::PEER_TICK;
+use super::replica::Replica;
+use crate::feed::GATHERED_ROWS;
+use crate::limits::{NOTABLE_DELAY, PEER_TICK};
+use crate::time::to_ms;
+use crate::{Cost, Time};
 
 /// Background work waits this long for idle time. It gathers for one tick, and has another to be done in.
 const LONGEST_BACKFILL_WAIT: Duration = PEER_TICK.saturating_mul(2);
+
+/// Whether a standby's rows are to wait for more. Each job reads the replica's whole KV cache, however few rows it has, and so
+/// few would not be noticed in a failover.
+pub(super) fn is_gathering(replica: &Replica, cost: Cost) -> bool {
+    let rows = replica.backlog();
+    replica.is_settled_standby()
+        && replica.queued.is_none()
+        && rows < GATHERED_ROWS
+        && cost.rows_ms(replica.open.span, replica.begun, rows) < to_ms(NOTABLE_DELAY)
+}
 
 /// Knows for how long background work has been waiting.
 #[derive(Default)]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::backfill::Backfill;
+use super::backfill::{Backfill, is_gathering};
 use super::budget::{Budget, Conditions};
 use super::catch_up::Leaders;
 use super::price::RowTime;
@@ -80,6 +80,9 @@ impl Batcher {
 
     /// Puts a replica in the queue of the class that its work now belongs to.
     pub fn enqueue(&mut self, replica: &mut Replica) {
+        if is_gathering(replica, self.speed.cost()) {
+            return;
+        }
         let backlog = replica.backlog();
         let owed = backlog.max(replica.promised().saturating_sub(replica.begun));
         let class = match replica.class() {

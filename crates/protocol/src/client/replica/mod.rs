@@ -23,7 +23,7 @@ use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
-use crate::feed::BACKGROUND_ROWS;
+use crate::feed::{BACKGROUND_ROWS, GATHERED_ROWS};
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
 use crate::step::Step;
 use crate::time::{from_ms, to_ms};
@@ -276,7 +276,7 @@ impl Replica {
 
     /// Whether it is at most a few rows behind a session that is `length` long.
     pub fn is_warm(&self, length: u32) -> bool {
-        self.progress(length).1 + READY_ROWS >= length
+        self.phase == Phase::Ready || self.progress(length).1 + READY_ROWS >= length
     }
 
     pub fn was_asked_twice_to_open(&self) -> bool {
@@ -509,7 +509,9 @@ impl Replica {
         self.tap.take_if(|_| !status.has_tap);
         self.is_following = self.purpose == Purpose::Standby && status.received + READY_ROWS >= length;
         let was_behind = self.phase == Phase::CatchingUp;
-        self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
+        let gathered = if self.is_following && status.computed > 0 { GATHERED_ROWS } else { 0 };
+        self.phase =
+            if status.computed + gathered + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.
         if was_behind && reply == Reply::Unasked && self.phase == Phase::CatchingUp {
             self.exchange.ask_again();

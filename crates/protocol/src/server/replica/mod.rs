@@ -22,7 +22,7 @@ use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
 use crate::drafts::Credit;
-use crate::feed::BACKGROUND_ROWS;
+use crate::feed::{BACKGROUND_ROWS, GATHERED_ROWS};
 use crate::time::{from_ms, to_ms};
 use crate::{
     Class, Floats, Footprint, Job, Load, Message, NodeId, Open, ReplicaId, ReplicaSpec, Role, Sampler, Slot,
@@ -143,7 +143,10 @@ impl Replica {
         let length = self.spec.demand.length;
         self.acknowledged = self.acknowledged.max(length);
         self.is_cold &= self.spec.role == Role::Standby;
-        self.report_at = (!self.keeps_up(self.caught_up())).then_some(length);
+        let has_gathered = self.is_settled_standby()
+            && self.inputs.end() + 2 * BACKGROUND_ROWS >= length
+            && self.computed + GATHERED_ROWS > self.inputs.end();
+        self.report_at = (!has_gathered && !self.keeps_up(self.caught_up())).then_some(length);
         if self.spec.role == Role::Standby && !self.is_cold && self.computed == 0 && self.inputs.end() > 0 {
             self.warm();
         }
@@ -158,6 +161,14 @@ impl Replica {
     /// Lets a cold standby compute. Its client is told, since its inputs then serve no other span.
     pub fn warm(&mut self) {
         (self.is_cold, self.report_at) = (false, Some(self.computed + 1));
+    }
+
+    /// Whether it is a warm standby that feeds no other, and whose client is not waiting to hear that it has caught up.
+    pub fn is_settled_standby(&self) -> bool {
+        self.spec.role == Role::Standby
+            && self.computed > 0
+            && self.report_at.is_none()
+            && self.readers.is_empty()
     }
 
     /// Whether it has many activations yet to receive, of a session that is `length` long.
