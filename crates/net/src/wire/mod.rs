@@ -29,7 +29,7 @@ use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Contact, Message, NodeId, SourceIp, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use warnings::Warnings;
 
 use crate::settings::DIAL_TIMEOUT;
@@ -73,6 +73,8 @@ pub struct Wire {
     keep_warm: KeepWarm<ConnectionId>,
     /// When it last looked for silent channels. `None` while none can be.
     last_look: Option<Time>,
+    /// The nodes that may have yet to acknowledge something. Most connections are idle, and need no look.
+    unsettled: FxHashSet<NodeId>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The circuits that were closed for a direct connection, and may still bring messages.
@@ -98,6 +100,7 @@ impl Wire {
             warnings: Warnings::default(),
             keep_warm: KeepWarm::default(),
             last_look: None,
+            unsettled: FxHashSet::default(),
             watched: Vec::new(),
             draining: Vec::new(),
             backpressured: Vec::new(),
@@ -126,6 +129,9 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
+        if channel.silence.is_settled() {
+            self.unsettled.insert(to);
+        }
         if let Frame::Message(message) = &frame {
             channel.silence.on_sent(now, message, address, cause);
         }
