@@ -94,7 +94,7 @@ impl Feed {
 
     /// Whether there are rows that should go as soon as the link has room.
     pub fn has_bulk(&self, log: &ActivationLog) -> bool {
-        self.backlog(log) >= if self.class == Class::Background { BACKGROUND_ROWS } else { 1 }
+        self.backlog(log) >= if self.class == Class::Background { BACKGROUND_ROWS.max(crate::tmp::K[0]) } else { 1 }
     }
 
     /// Up to `most` of the waiting rows, unless the reader's rate limit holds them back.

@@ -1,5 +1,6 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod allocator;
 mod arguments;
 mod chat;
 mod completions;
@@ -46,7 +47,7 @@ use crate::output::Output;
 use crate::runtime::{block_on, block_on_cores};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Run one huge model on many volunteers' computers.
 #[derive(Parser)]
@@ -107,6 +108,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::init();
     #[cfg(unix)]
     if let Err(error) = arguments::hide_secrets() {
         eprintln!(

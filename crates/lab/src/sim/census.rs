@@ -32,6 +32,7 @@ impl Simulation {
     pub(super) fn take_census(&mut self) {
         let Some(since_zero) = self.director().time_zero().map(|zero| self.now - zero) else { return };
         self.ground.is_scored = self.census.window.contains(&since_zero);
+        if since_zero < self.census.window.start { relay_protocol::tmp::C.lock().unwrap().clear(); }
         if !self.ground.is_scored || since_zero < self.census.next {
             return;
         }
@@ -53,6 +54,7 @@ impl Simulation {
 
     /// What the census and the meters have found.
     pub(super) fn upkeep(&mut self) -> Vec<Upkeep> {
+        relay_protocol::tmp::dump();
         let lines = (0..).map(Node).zip(std::mem::take(&mut self.census.lines));
         let metered = |(node, line): (Node, Option<Upkeep>)| {
             let mut line = line?;

@@ -81,6 +81,7 @@ impl Batcher {
     /// Puts a replica in the queue of the class that its work now belongs to.
     pub fn enqueue(&mut self, replica: &mut Replica) {
         let backlog = replica.backlog();
+        if replica.queued.is_none() && replica.spec.role == Role::Standby && replica.report_at.is_none() && backlog < crate::tmp::K[1] { return; }
         let owed = backlog.max(replica.promised().saturating_sub(replica.begun));
         let class = match replica.class() {
             class if !replica.inputs.step().covers(owed) || class == Class::Background && backlog > 0 => {
@@ -223,6 +224,7 @@ impl Batcher {
     /// Notes that `jobs` have been handed to the worker.
     pub fn start(&mut self, now: Time, replicas: Vec<ReplicaId>, jobs: &[Job]) {
         let purpose = if replicas.is_empty() { Purpose::SelfTest } else { self.chosen };
+        crate::tmp::n("start",if purpose==Purpose::Backfill{"backfill"}else{"sessions"},0,jobs.iter().map(|j|j.positions).sum());
         self.running = Some(Running::new(now, purpose, replicas, jobs, self.speed.cost()));
     }
 
@@ -472,6 +474,7 @@ impl Batcher {
             if replica.spec.role == Role::Standby {
                 conditions.standby_room -= rows;
             }
+            crate::tmp::n("job",if class==Class::Background{"bg"}else{"urgent"},0,rows);
             used_ms += rows as f32 * row_ms;
             batch.push((id, replica.begin(now, rows)));
             if replica.begun < replica.inputs.end().max(replica.promised()) {

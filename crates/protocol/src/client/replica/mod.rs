@@ -276,7 +276,7 @@ impl Replica {
 
     /// Whether it is at most a few rows behind a session that is `length` long.
     pub fn is_warm(&self, length: u32) -> bool {
-        self.progress(length).1 + READY_ROWS >= length
+        self.progress(length).1 + READY_ROWS + crate::tmp::K[4] >= length
     }
 
     pub fn was_asked_twice_to_open(&self) -> bool {
@@ -500,12 +500,12 @@ impl Replica {
         let input = Advance { done, available, expected_ms: received as f32 * send_ms };
         self.delays.on_status(now, compute, input, status.queue_ms as f32);
         if reply == Reply::Answer {
-            self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS >= length);
+            self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS + crate::tmp::K[4] >= length);
         }
         self.tap.take_if(|_| !status.has_tap);
-        self.is_following = self.purpose == Purpose::Standby && status.received + READY_ROWS >= length;
+        self.is_following = self.purpose == Purpose::Standby && status.received + READY_ROWS + crate::tmp::K[4] >= length;
         let was_behind = self.phase == Phase::CatchingUp;
-        self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
+        self.phase = if status.computed + READY_ROWS + crate::tmp::K[4] >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.
         if was_behind && reply == Reply::Unasked && self.phase == Phase::CatchingUp {
             self.exchange.ask_again();

@@ -72,7 +72,7 @@ pub(super) struct Replica {
     /// The tokens that the client is known to have. A ring runs at most a window beyond them.
     acknowledged: u32,
     /// The client wants to hear when it has caught up this far.
-    report_at: Option<u32>,
+    pub report_at: Option<u32>,
     has_mismatch: bool,
     rows_sent: u64,
     rations: Rations,
@@ -302,6 +302,6 @@ impl Replica {
 
     /// The length of a session that it would be keeping up with.
     fn caught_up(&self) -> u32 {
-        if self.is_cold { self.inputs.end() + BACKGROUND_ROWS } else { self.settled() }
+        if self.is_cold { self.inputs.end() + BACKGROUND_ROWS } else if crate::tmp::K[1] > 0 && self.spec.role == Role::Standby && self.computed > 0 { self.inputs.end().min(self.settled() + crate::tmp::K[1]) + BACKGROUND_ROWS.max(crate::tmp::K[0]) } else { self.settled() }
     }
 }
