@@ -20,6 +20,7 @@ use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_detours, start_relaying};
+use crate::wakeups::Wakeups;
 use crate::weights::Seeder;
 use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
 
@@ -211,23 +212,29 @@ async fn run(
     mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
 ) -> Result<(), NetError> {
+    // Its owner seldom speaks, and three channels cost too much to poll with every message.
+    let owner_wakeups = Wakeups::new();
+    let owner = owner_wakeups.source(());
     poll_fn(|cx| {
-        while let Poll::Ready(command) = commands.poll_recv(cx) {
-            command.ok_or(NetError::Stopped)?;
-            node.machine.leave(node.now());
-        }
-        while let Poll::Ready(Some(to)) = moved.poll_recv(cx) {
-            node.address_watch.iter_mut().for_each(|watch| watch.on_told(to));
-        }
-        while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
-            let _ = answer.send(Report {
-                advert: node.machine.advert().clone(),
-                twin: node.machine.twin().cloned(),
-                about: node.about(),
-                tally: node.tally,
-                given_bytes: node.giver.given_bytes(),
-                acquaintances: node.acquaintances.iter().cloned().collect(),
-            });
+        if owner_wakeups.take_any(cx) {
+            let cx = &mut owner.context();
+            while let Poll::Ready(command) = commands.poll_recv(cx) {
+                command.ok_or(NetError::Stopped)?;
+                node.machine.leave(node.now());
+            }
+            while let Poll::Ready(Some(to)) = moved.poll_recv(cx) {
+                node.address_watch.iter_mut().for_each(|watch| watch.on_told(to));
+            }
+            while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
+                let _ = answer.send(Report {
+                    advert: node.machine.advert().clone(),
+                    twin: node.machine.twin().cloned(),
+                    about: node.about(),
+                    tally: node.tally,
+                    given_bytes: node.giver.given_bytes(),
+                    acquaintances: node.acquaintances.iter().cloned().collect(),
+                });
+            }
         }
         if let Some(seeder) = &mut seeder {
             node.announce_seeder(seeder);

@@ -34,6 +34,15 @@ impl<K: Copy + Send + Sync + 'static> Wakeups<K> {
     }
 }
 
+impl Wakeups<()> {
+    /// Whether any source has been woken since this was last asked.
+    pub fn take_any(&self, cx: &Context<'_>) -> bool {
+        let mut woken = Vec::new();
+        self.take(cx, &mut woken);
+        !woken.is_empty()
+    }
+}
+
 /// One source's waker.
 pub struct Source<K> {
     flag: Arc<Flag<K>>,

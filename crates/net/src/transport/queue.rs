@@ -20,6 +20,10 @@ impl Queue {
         self.bytes.extend_from_slice(bytes);
     }
 
+    pub fn reserve(&mut self, count: usize) {
+        self.bytes.reserve(count);
+    }
+
     /// The first `count` bytes. Their memory stays until [`Queue::tidy`].
     pub fn take(&mut self, count: usize) -> &[u8] {
         self.taken += count;

@@ -30,7 +30,7 @@ use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Contact, Message, NodeId, SourceIp, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use warnings::Warnings;
 
 use crate::settings::DIAL_TIMEOUT;
@@ -75,6 +75,8 @@ pub struct Wire {
     /// When it last looked for silent channels. `None` while none can be.
     last_look: Option<Time>,
     deliveries_taken: Time,
+    /// The nodes that may have yet to acknowledge something. Most connections are idle, and need no look.
+    unsettled: FxHashSet<NodeId>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The circuits that were closed for a direct connection, and may still bring messages.
@@ -101,6 +103,7 @@ impl Wire {
             keep_warm: KeepWarm::default(),
             last_look: None,
             deliveries_taken: Time::ZERO,
+            unsettled: FxHashSet::default(),
             watched: Vec::new(),
             draining: Vec::new(),
             backpressured: Vec::new(),
@@ -129,6 +132,9 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
+        if channel.silence.is_settled() {
+            self.unsettled.insert(to);
+        }
         if let Frame::Message(message) = &frame {
             channel.silence.on_sent(now, message, address, cause);
         }

@@ -51,7 +51,13 @@ struct Beside {
 }
 
 impl Silence {
+    /// Whether only a new message can give cause to look at the channel.
+    pub fn is_settled(&self) -> bool {
+        self.since.is_none() && self.beside.is_none()
+    }
+
     pub fn on_sent(&mut self, now: Time, message: &Message, address: Option<&Address>, cause: Cause) {
+        self.has_heard &= !self.is_settled();
         self.since.get_or_insert(now);
         if let Message::Ping { .. } = message {
             self.pinged.get_or_insert(now);
@@ -125,11 +131,12 @@ impl Wire {
         }
         self.last_look = None;
         let mut due = Vec::new();
-        for first in self.open.values().filter_map(|open| open.first()) {
+        self.unsettled.retain(|node| {
+            let Some(first) = self.open.get(node).and_then(|open| open.first()) else { return false };
             let channel = self.channels.get_mut(first).expect("open channels exist");
             // Heartbeats end those sooner.
             if channel.is_circuit() || channel.has_heartbeat() {
-                continue;
+                return false;
             }
             if let Some((named, cause)) = channel.silence.take_dial(now) {
                 // Anybody can have named a false address last, so the node's own word is tried too.
@@ -138,7 +145,8 @@ impl Wire {
                 due.extend([(named, cause)].into_iter().chain(own).map(|dial| (channel.node, dial)));
             }
             self.last_look = self.last_look.or(channel.silence.since.and(Some(now)));
-        }
+            !channel.silence.is_settled()
+        });
         let mut has_dialed = false;
         for (node, (address, cause)) in due {
             has_dialed |= address.0.parse().is_ok_and(|socket| self.dial_beside(swarm, node, socket, cause));

@@ -124,19 +124,25 @@ impl<S: Socket> Secured<S> {
 impl<S: Socket> AsyncRead for Secured<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut [u8]) -> Poll<io::Result<usize>> {
         let Parts { socket, cipher, reader, unread, .. } = &mut *self.0;
-        if unread.is_empty() {
-            if reader.poll_record(cx, socket, usize::MAX)?.is_pending() {
-                return self.wait(cx);
-            }
-            let Some(record) = reader.take() else { return Poll::Ready(Ok(0)) };
-            *unread = open(record, |sealed, plain| cipher.read_message(sealed, plain))?.into();
+        if !unread.is_empty() {
+            return Poll::Ready(Ok(unread.read(out)));
         }
-        if unread.is_empty() {
+        if reader.poll_record(cx, socket, usize::MAX)?.is_pending() {
+            return self.wait(cx);
+        }
+        let Some(record) = reader.take() else { return Poll::Ready(Ok(0)) };
+        let read = if record.len() <= out.len() {
+            cipher.read_message(record, out).map_err(io::Error::other)?
+        } else {
+            *unread = open(record, |sealed, plain| cipher.read_message(sealed, plain))?.into();
+            unread.read(out)
+        };
+        if read == 0 && unread.is_empty() {
             // An empty record is not the end, and a flood of them must not keep the thread.
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        Poll::Ready(Ok(unread.read(out)))
+        Poll::Ready(Ok(read))
     }
 }
 

@@ -39,6 +39,8 @@ const MOST_UNSENT: usize = 1 << 20;
 /// What libp2p may keep for a stream while its protocol is negotiated, which is more than we keep for it afterwards.
 /// It is counted for all but one stream of a connection.
 const STREAM_BYTES: usize = 16 << 10;
+/// Buffers count for at least this much, so that a small message passes without a word to the node's budget.
+const LEAST_COUNTED: usize = 2 << 10;
 
 pub type StreamId = u32;
 
@@ -146,6 +148,7 @@ impl Session {
         }
         let count = bytes.len().min(FULL).min(stream.credit as usize);
         stream.credit -= count as u32;
+        self.unsent.reserve(HEADER_BYTES + count);
         self.unsent.push(&header(DATA, std::mem::take(&mut stream.unsaid), id, count as u32));
         self.unsent.push(&bytes[..count]);
         Poll::Ready(Ok(count))
@@ -184,17 +187,33 @@ impl Session {
     /// Takes bytes from the socket.
     pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut partial = std::mem::take(&mut self.partial);
-        partial.push(bytes);
-        while let Some(&[version, kind, _, flags, a, b, c, d, e, f, g, h]) = partial.first_chunk() {
+        // Most frames come whole, and are spared the copy.
+        if partial.is_empty() {
+            partial.push(&bytes[self.take_frames(bytes)?..]);
+        } else {
+            partial.push(bytes);
+            let taken = self.take_frames(&partial)?;
+            partial.take(taken);
+            partial.tidy();
+        }
+        self.partial = partial;
+        self.count_or_shed();
+        let fits = !self.share.is_evicted() && self.unsent.len() <= MOST_UNSENT;
+        if fits { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
+    }
+
+    /// Acts on the whole frames that `bytes` begin with, and says how many bytes those are.
+    fn take_frames(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut left = bytes;
+        while let Some((&[version, kind, _, flags, a, b, c, d, e, f, g, h], rest)) = left.split_first_chunk()
+        {
             let (id, number) = (u32::from_be_bytes([a, b, c, d]), u32::from_be_bytes([e, f, g, h]));
             let length = if kind == DATA { number as usize } else { 0 };
             if version != 0 || length > MOST_FRAME {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            if partial.len() < HEADER_BYTES + length {
-                break;
-            }
-            let body = &partial.take(HEADER_BYTES + length)[HEADER_BYTES..];
+            let Some((body, rest)) = rest.split_at_checked(length) else { break };
+            left = rest;
             match kind {
                 DATA => self.on_frame(id, flags, body, 0)?,
                 CREDIT => self.on_frame(id, flags, body, number)?,
@@ -203,11 +222,7 @@ impl Session {
                 _ => return Err(io::ErrorKind::ConnectionAborted.into()),
             }
         }
-        partial.tidy();
-        self.partial = partial;
-        self.count_or_shed();
-        let fits = !self.share.is_evicted() && self.unsent.len() <= MOST_UNSENT;
-        if fits { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
+        Ok(bytes.len() - left.len())
     }
 
     /// When it is evicted, a session first resets only the streams that have a backlog. A relayed peer's connection
@@ -234,7 +249,7 @@ impl Session {
         let unread: usize = self.streams.values().map(|stream| stream.unread.held()).sum();
         let streams = self.streams.len().saturating_sub(1) * STREAM_BYTES
             + self.streams.capacity() * size_of::<Stream>();
-        self.share.set(self.partial.held() + self.unsent.held() + unread + streams);
+        self.share.set((self.partial.held() + self.unsent.held() + unread).max(LEAST_COUNTED) + streams);
     }
 
     fn on_frame(&mut self, id: StreamId, flags: u8, body: &[u8], credit: u32) -> io::Result<()> {
