@@ -1,5 +1,6 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod allocator;
 mod arguments;
 mod batch;
 mod chat;
@@ -47,7 +48,7 @@ use crate::output::Output;
 use crate::runtime::{block_on, block_on_cores};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Run one huge model on many volunteers' computers.
 #[derive(Parser)]
@@ -123,6 +124,10 @@ fn main() -> ExitCode {
     }
     if matches!(command, Command::Serve(_) | Command::Gateway(_) | Command::Up(_)) {
         stderr::never_block();
+    }
+    #[cfg(target_os = "linux")]
+    if matches!(command, Command::Serve(_) | Command::LabNode) {
+        allocator::huge_pages::use_for_small_blocks();
     }
     if let Some(threads) = threads {
         rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build_global().expect("threads can start");

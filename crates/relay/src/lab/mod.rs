@@ -4,7 +4,6 @@ mod check;
 mod folder;
 mod fuzz;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
-mod heap;
 mod merge;
 mod run;
 

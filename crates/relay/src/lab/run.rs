@@ -112,7 +112,7 @@ fn simulate(
     mut progress: impl FnMut(&dyn Display),
 ) -> anyhow::Result<History> {
     #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
-    super::heap::grow_in_huge_pages();
+    crate::allocator::huge_pages::use_for_all();
     let mut simulation = Simulation::new(scenario, options)?;
     while simulation.run_for(1.0) {
         let (peers, sessions) =
