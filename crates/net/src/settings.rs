@@ -47,6 +47,10 @@ pub const SLOW_START_WINDOW: u32 = 64;
 /// between two announcements.
 pub const IDLE: Duration = Duration::from_secs(60);
 
+/// The idle limit after what [may be a client's last word](relay_protocol::Message::may_be_last). A client that still has a replica
+/// on that peer renews its lease sooner.
+pub const IDLE_AFTER_LAST_WORD: Duration = Duration::from_secs(15);
+
 /// The idle limit for a connection that only Kademlia has used, or whose last message was a redirect. With the usual
 /// limit, the nodes nearest a DHT key would hold a connection for every reader.
 pub const IDLE_UNUSED: Duration = Duration::from_secs(4);

@@ -19,7 +19,7 @@ use super::silent::Silence;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::clock_offset::{clock_offset, unix_s};
-use crate::settings::{IDLE, IDLE_UNUSED};
+use crate::settings::{IDLE, IDLE_AFTER_LAST_WORD, IDLE_UNUSED};
 use crate::wakeups::Source;
 
 /// How much longer than the idle limit a side waits for the other side's `Bye`, before it drops the connection.
@@ -42,6 +42,8 @@ pub struct Channel {
     pub is_replaced: bool,
     /// Whether it is being closed early, to free its file.
     pub is_shed: bool,
+    /// Whether this node is a client, and its latest message may be its last.
+    pub may_be_done: bool,
     /// Where its hello said that it listens.
     pub listens: Option<SocketAddr>,
     /// Another address of the same node that has been dialed since, in case it has moved.
@@ -96,6 +98,7 @@ impl Channel {
             reported: Reported::default(),
             is_replaced: false,
             is_shed: false,
+            may_be_done: false,
             listens: None,
             also_dialed: None,
             dialed,
@@ -298,6 +301,7 @@ impl Channel {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.is_shed = self.dialed && is_short_of_files && !self.kept && quiet >= IDLE_UNUSED;
-        Ok(self.dialed && quiet >= limit || self.is_shed)
+        let is_done = self.may_be_done && !self.kept && quiet >= IDLE_AFTER_LAST_WORD;
+        Ok(self.dialed && (quiet >= limit || is_done) || self.is_shed)
     }
 }

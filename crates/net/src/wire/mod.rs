@@ -61,6 +61,7 @@ pub enum WireEvent {
 
 /// All of a node's connections.
 pub struct Wire {
+    pub is_client: bool,
     hello: Hello,
     edge: Option<Arc<dyn Edge>>,
     channels: FxHashMap<ConnectionId, Channel>,
@@ -93,6 +94,7 @@ pub struct Wire {
 impl Wire {
     pub fn new(hello: Hello, edge: Option<Arc<dyn Edge>>) -> Wire {
         Wire {
+            is_client: false,
             hello,
             edge,
             channels: FxHashMap::default(),
@@ -137,6 +139,7 @@ impl Wire {
         }
         if let Frame::Message(message) = &frame {
             channel.silence.on_sent(now, message, address, cause);
+            channel.may_be_done = self.is_client && message.may_be_last();
         }
         self.last_look.get_or_insert(now);
         channel.reported.is_stale = true;

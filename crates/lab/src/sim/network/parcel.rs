@@ -11,6 +11,8 @@ pub(in crate::sim) struct Parcel<P> {
     pub dial: bool,
     /// Whether it is the protocol's, and not the DHT's.
     pub is_message: bool,
+    /// Whether it is a message of a client's.
+    pub is_from_client: bool,
     /// A copy, if it is of a kind that is repeated on a connection which replaces a silent one.
     pub repeat: Option<Box<Parcel<P>>>,
     /// How long its connection stays open after it, if nothing else passes.

@@ -42,3 +42,26 @@ async fn a_referred_caller_that_has_more_to_say_stays() {
     test_swarm.run_for(Duration::from_millis(100)).await;
     assert!(!test_swarm.node(0).wire.is_closed());
 }
+
+#[tokio::test]
+async fn a_client_hangs_up_early_only_after_what_may_be_its_last_word() {
+    let id = relay_protocol::ReplicaId { session: SessionId(1), epoch: 1, nonce: 1 };
+    for retain in [false, true] {
+        let mut test_swarm = TestSwarm::with_a_client().await;
+        test_swarm.send(1, 0, 1);
+        assert_eq!(test_swarm.receive(0).await, 1);
+        let (to, message) = (test_swarm.id(0), Message::Close { id, retain });
+        test_swarm.node(1).machine.outputs.push_back(Output::Send { to, address: None, message });
+        test_swarm.input(0).await;
+        for quiet in [Duration::ZERO, crate::settings::IDLE_AFTER_LAST_WORD] {
+            test_swarm.node(1).wire.sweep(Instant::now() + quiet, false);
+        }
+        if retain {
+            test_swarm.run_for(Duration::from_millis(100)).await;
+            assert!(!test_swarm.node(0).wire.is_closed());
+        } else {
+            test_swarm.until(|test_swarm, _| test_swarm.node(0).wire.is_closed().then_some(())).await;
+        }
+        assert!((0..2).all(|node| test_swarm.node(node).machine.inputs.is_empty()));
+    }
+}

@@ -55,7 +55,15 @@ struct Peer {
 
 /// As in the measurements, nobody dials beside the connection when it falls silent. Only messages make a node do that.
 fn send_on_a_plain_socket(bench: &mut Bench, to: Node, bytes: u32, payload: char) {
-    let parcel = Parcel { payload, bytes, dial: true, is_message: false, repeat: None, linger: IDLE };
+    let parcel = Parcel {
+        payload,
+        bytes,
+        dial: true,
+        is_message: false,
+        is_from_client: false,
+        repeat: None,
+        linger: IDLE,
+    };
     bench.network.send(&bench.terrain, A, Identity { node: to, disk: 0 }, parcel);
 }
 
