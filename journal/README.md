@@ -46,9 +46,11 @@ Read these first, in this order.
 | [membership-and-cuts](membership-and-cuts.md) | old reports of failure do not cross a healed cut; near contacts in other shards |
 | [coming-back](coming-back.md) | a peer returns with its clock set back, or at another address |
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
+| [growth](growth.md) | a scale model of 700 to 7,000 peers; what breaks at 100,000; why shards do not follow regions |
 | [tours](tours.md) | the status and the dashboard read one peer of each shard |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
-| [seams](seams.md) | spans begin and end on an uneven grid |
+| [seams](seams.md) | spans once began and ended on an uneven grid |
+| [loose-ends](loose-ends.md) | spans carry on from their neighbours' loose ends, and neighbours count by their throughput |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |
 
 ## The network

@@ -1,5 +1,7 @@
 # Spans that begin and end at seams
 
+> **Superseded** by [loose-ends.md](loose-ends.md): the swarm now finds its own seams.
+
 **Problem.** Chains had 11.1 hops where whole spans would have made 9.9, and each hop is some 25 ms. Their routes showed
 why: a span began at any of 96 boundaries, so only two peers of a region began where a given one ended. The rest of a
 chain was slivers of three to five blocks, and every repair added another.
