@@ -29,6 +29,13 @@ measure of a block ranged from 1.1 to 8.2 ms in them, so a stale and wrong cost 
 **3** believes no figure. It bounds both prompts and tokens, since a cached prompt has many tokens and costs nothing. One prompt for each peer is always allowed, which is all that
 a swarm gets whose first tokens take over a second. That may leave a small swarm with long round trips partly idle, and has not been timed.
 
+A prompt that takes minutes would fill that window for everyone. Letting each key always have one prompt under way cured that, but puts one of Alice's before each of Bob's.
+So the window leaves out prompts that are 32 times as long as the next, which peers let it pass.
+
+**On a machine with three times more work than cores, the test fails.** Bob alone then took 2.6 to 3.9 s, so he needed nearly all of the peer himself. With one prompt for each key, two runs failed, with answers in 12.6 to 32.5 s
+and at least two refusals. As shipped he took 9.1 to 20.9 s, and was never refused. On that machine an emulated peer (`hashed:8`, `--step-ms 4 --position-ms 0.55`) served him alone in 1.6 s.
+Beside Alice he took 3.3 to 4.9 s as shipped, and with no line 14.6 to 18.3 s, with two refusals.
+
 Not built: one client for each key, which would let peers do the sharing. It multiplies connections and surveys, and shares no KV cache fairly.
 
 ## What it costs
