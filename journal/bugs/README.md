@@ -37,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 332
+## Fixed: 333
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -181,6 +181,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
 - [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
+- [K1g. Another token's row could confirm a departed hop's draft](k1g-a-correction-confirms-a-forged-draft.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)

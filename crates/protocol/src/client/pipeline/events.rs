@@ -54,9 +54,11 @@ impl Pipeline {
             Message::Status(status) if status.received.max(status.computed) <= self.outputs().limit() => {
                 self.on_status(now, shared, progress, status);
             }
-            Message::Inputs { serial, rows, .. } => {
-                self.replicas.get_mut(id.epoch).expect("just seen").vouching.on_confirmed(*serial, rows.start)
-            }
+            Message::Inputs { serial, rows, .. } => self
+                .replicas
+                .get_mut(id.epoch)
+                .expect("just seen")
+                .on_confirmed(*serial, rows, progress.tokens),
             Message::Alarm { silent, .. } => self.on_alarm(now, shared, progress, id.epoch, *silent),
             Message::Refused { reason, .. } => {
                 // A later spec that is still on its way would open the replica after all, with nobody to close it.
@@ -114,6 +116,7 @@ impl Pipeline {
         let length = progress.length();
         self.flow.on_token(progress);
         self.replicas.iter_mut().for_each(Replica::forgive);
+        self.replicas.iter_mut().for_each(|it| it.settle_confirmations(progress.tokens));
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
         let mut is_proven = true;

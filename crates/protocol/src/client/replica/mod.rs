@@ -21,7 +21,7 @@ use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
 use self::hooks::Recording;
 use self::readers::Readers;
-use self::vouching::Vouching;
+use self::vouching::{Named, NamedRows, Vouching};
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
@@ -30,8 +30,8 @@ use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD
 use crate::step::Step;
 use crate::time::{from_ms, to_ms};
 use crate::{
-    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Request, Role, Span, Spent, Status,
-    Time,
+    Advert, Class, Message, NodeId, Open, Parent, ReplicaId, ReplicaSpec, Request, Role, Rows, Span, Spent,
+    Status, Time,
 };
 
 /// A replica this few rows behind is keeping up.
@@ -70,6 +70,7 @@ pub(super) struct Replica {
     pub copy_serial: u32,
     pub provenance: Provenance,
     pub vouching: Vouching,
+    named: NamedRows,
     /// The epoch of the last source that any spec has named.
     last_source: Option<u32>,
     pub exchange: Exchange,
@@ -172,6 +173,7 @@ impl Replica {
             copy_serial: 0,
             provenance: Provenance::NEW,
             vouching: Vouching::Whole,
+            named: NamedRows::default(),
             last_source: None,
             exchange: Exchange::default(),
             posted: Time::ZERO,
@@ -296,6 +298,19 @@ impl Replica {
         let (is_ready, since) = (self.phase == Phase::Ready, length.saturating_sub(self.seen_length));
         let by_now = |rows: u32, keeps_up| if keeps_up { rows + since } else { rows }.min(length);
         (by_now(self.received, is_ready || self.is_following), by_now(self.computed, is_ready))
+    }
+
+    /// Takes its peer's `word` of how far the source of the spec with this `serial` has confirmed its inputs.
+    pub fn on_confirmed(&mut self, serial: u32, word: &Rows, tokens: &ActivationLog) {
+        match word.hash {
+            0 => self.vouching.on_confirmed(serial, word.start),
+            prefix => self.named.add(Named { serial, end: word.start, prefix }),
+        }
+        self.settle_confirmations(tokens);
+    }
+
+    pub fn settle_confirmations(&mut self, tokens: &ActivationLog) {
+        self.named.settle(tokens, &mut self.vouching);
     }
 
     /// Whether the replica `source` stands for its input at `position`, if it has that.

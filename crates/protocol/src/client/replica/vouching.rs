@@ -5,6 +5,10 @@
 //! reads those rows again from the new source, checks them by the running hash, and tells the client how far that has come.
 
 use crate::Status;
+use crate::activation_log::ActivationLog;
+
+/// No ring runs so far ahead of its client. Further words are dropped, and a poll would bring them again.
+const MOST_NAMED: usize = 128;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::client) enum Vouching {
@@ -70,9 +74,52 @@ impl Vouching {
     }
 }
 
+/// A peer's word that the source of the spec with this `serial` has sent the rows before `end`, the last of them with this `prefix`.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::client) struct Named {
+    pub serial: u32,
+    pub end: u32,
+    pub prefix: u64,
+}
+
+/// The confirmations of a replica that has had drafts. Each counts once the session's own tokens have led to its prefix.
+#[derive(Default)]
+pub(in crate::client) struct NamedRows(Vec<Named>);
+
+impl NamedRows {
+    pub fn add(&mut self, named: Named) {
+        if self.0.len() < MOST_NAMED && !self.0.contains(&named) {
+            self.0.push(named);
+        }
+    }
+
+    pub fn settle(&mut self, tokens: &ActivationLog, vouching: &mut Vouching) {
+        for Named { serial, end, prefix } in self.0.extract_if(.., |it| it.end <= tokens.end()) {
+            if end > 0 && tokens.prefix_at(end - 1) == prefix {
+                vouching.on_confirmed(serial, end);
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::activation_log::tests::tokens;
+
+    #[test]
+    fn the_row_of_another_token_confirms_no_draft_of_the_session_s_own() {
+        let is_covered = [3, 9].map(|sent| {
+            let mut vouching = Vouching::Inherited { serial: 5, end: Some(3), confirmed: 0 };
+            let mut named = NamedRows::default();
+            named.add(Named { serial: 5, end: 3, prefix: tokens([1, 2, sent]).prefix_at(2) });
+            [tokens([1, 2]), tokens([1, 2, 3])].map(|own| {
+                named.settle(&own, &mut vouching);
+                vouching.covers(2)
+            })
+        });
+        assert_eq!(is_covered, [[false, true], [false, false]]);
+    }
 
     #[test]
     fn only_a_word_about_the_present_source_confirms_a_row() {

@@ -1,5 +1,6 @@
 //! How a replica reads its inputs: its subscription to its source, and its watch on that one's silence.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Replica;
@@ -9,6 +10,7 @@ use crate::feed::{BACKGROUND_ROWS, OVERDUE_STEPS};
 use crate::limits::LEASE;
 use crate::server::downlink;
 use crate::server::out::Out;
+use crate::step::{MOST_DRAFTS, Step};
 use crate::time::{from_ms, to_ms};
 use crate::{Class, Message, NodeId, ReplicaSpec, Rows, Source, Spent, Subscribe, Subscription, Time};
 
@@ -91,7 +93,7 @@ impl Replica {
         match verdict {
             Ok(_) if is_from_source => self.confirm(now, out, serial, rows),
             // A bridge passes on the source's rows, and the client asks whether they agree with those of an earlier source.
-            Ok(_) if serial > 0 => self.tell_client(now, out, serial, rows.committed_end()),
+            Ok(_) if serial > 0 => self.tell_client(now, out, serial, rows.start..rows.committed_end()),
             Ok(_) => self.acknowledged = self.acknowledged.max(rows.committed_end()),
             // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
             Err(Rejected::Gap)
@@ -135,11 +137,14 @@ impl Replica {
         if rows.count() == 0 {
             // Rows that it has already were lost, which leaves no gap in its log.
             self.inlet.is_subscribed &= rows.start <= wanted || serial != self.inlet.serial;
-        } else if end > self.inlet.confirmed {
-            self.inlet.confirmed = end;
-            if is_awaited {
-                self.tell_confirmed(now, out);
-            }
+            return;
+        }
+        let before = self.inlet.confirmed;
+        self.inlet.confirmed = before.max(end);
+        // The client needs the word again for a row that replaces a confirmed draft.
+        let may_correct = self.inputs.step() == Step::Drafted && rows.start < self.inlet.inherited;
+        if end > before && is_awaited || may_correct {
+            self.tell_client(now, out, self.spec.serial, before.min(rows.start)..end);
         }
     }
 
@@ -148,17 +153,30 @@ impl Replica {
         let (&Inlet { inherited, confirmed, .. }, length) = (&self.inlet, self.spec.demand.length);
         if inherited > 0 && (1..=confirmed.min(inherited.saturating_add(self.open.window))).contains(&length)
         {
-            self.tell_confirmed(now, out);
+            self.tell_client(now, out, self.spec.serial, 0..confirmed);
         }
     }
 
-    fn tell_confirmed(&self, now: Time, out: &mut Out) {
-        self.tell_client(now, out, self.spec.serial, self.inlet.confirmed);
-    }
-
-    fn tell_client(&self, now: Time, out: &mut Out, serial: u32, confirmed: u32) {
-        let (rows, spent) = (Rows::marker(confirmed), Spent::default());
-        out.outbox.reply(now, self.client, Message::Inputs { to: self.spec.id, serial, rows, spent });
+    /// Among drafts a position may have had several rows, and an earlier source's may be further down the chain. So each is named by its prefix.
+    fn tell_client(&self, now: Time, out: &mut Out, serial: u32, confirmed: Range<u32>) {
+        let mut tell = |end, hash| {
+            let (rows, spent) = (Rows { hash, ..Rows::marker(end) }, Spent::default());
+            out.outbox.reply(now, self.client, Message::Inputs { to: self.spec.id, serial, rows, spent });
+        };
+        if self.inputs.step() == Step::Single {
+            return tell(confirmed.end, 0);
+        }
+        let end = confirmed.end.min(self.inputs.tip());
+        let awaited = self
+            .spec
+            .demand
+            .length
+            .saturating_sub(1)
+            .max(end.saturating_sub(self.open.window + MOST_DRAFTS + 1));
+        for position in confirmed.start.max(awaited).max(self.inputs.first().min(self.outputs.first()))..end {
+            let log = if position < self.inputs.first() { &self.outputs } else { &self.inputs };
+            tell(position + 1, log.prefix_at(position));
+        }
     }
 
     pub fn report_mismatch(&mut self) {
