@@ -26,8 +26,10 @@ Simulated with the real transport, on seeds 5401 to 5403, which were named befor
 | 4fe21244 | 3, 9, 4 | 2.2, 2.5, 1.7 | 9.9, 9.5, 10.4 |
 | all but placement | 3, 7, 1 | 2.0, 2.0, 1.3 | 10.0, 9.8, 10.0 |
 | **all** | 0, 2, 0 | 1.4, 1.4, 1.2 | 11.4, 10.7, 11.4 |
+| the same with replayed drafts, on 5401 alone | 2 | 1.4 | 18.4 |
+| all, beside the later changes to placement, repairs, cuts and thin links | 2, 1, 0 | 1.3, 1.3, 1.1 | 11.3, 11.0, 11.3 |
 
-Here and below, the figures are over all sessions, scored or not. The two that are left are waits of 11 s for a frozen hop.
+Here and below, the figures are over all sessions, scored or not. The two that are left in the third row are waits of 11 s for a frozen hop.
 
 ## What each part gains
 
@@ -62,14 +64,16 @@ The check for a late start was the first suspect. It turned down about one long 
 
 On three times the peers, seed 5401. That is five times the agents, and their routes alone need about all the KV cache that is on fibre.
 
-| | result | target |
-| --- | --- | --- |
-| broken promises | 18 | 0 |
-| tokens a second: median, slowest 1% | 9.4, 5.4 | 12, 7 |
-| a follow-up's first token, s | 2.1, 23.6 | 1.5, 5 |
-| a cold first token, s: median, longest | 21, 79 | 30 |
-| `pause_p99`, s | 12.5 | 2 |
-| refused | 0 | under 0.1% |
+| | plain | with replayed drafts | target |
+| --- | --- | --- | --- |
+| broken promises | 18 | 23 | 0 |
+| tokens a second: median, slowest 1% | 9.4, 5.4 | 14.5, 5.7 | 12, 7 |
+| a follow-up's first token, s | 2.1, 23.6 | 2.8, 31.1 | 1.5, 5 |
+| a cold first token, s: median, longest | 21, 79 | 21, 67 | 30 |
+| `pause_p99`, s | 12.5 | 12.3 | 2 |
+| refused | 0 | 0 | under 0.1% |
+
+These were not traced.
 
 ## What is left
 
