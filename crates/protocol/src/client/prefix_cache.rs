@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use relay_model::PAGE_POSITIONS;
 
+use super::provenance::Provenance;
 use super::sole_holders::SoleHolders;
 use crate::activation_log::ActivationLog;
 use crate::{Advert, Footprint, NodeId, Parent, ReplicaId, Request, Span};
@@ -72,6 +73,8 @@ pub(super) struct Retained {
     pub tap: Option<u16>,
     /// The most inputs that it had, and the most positions that it had computed.
     pub reach: (u32, u32),
+    /// A feeder that the user has not seen is named by the epoch of its `id`.
+    pub provenance: Provenance,
     /// Its user hung up before the first token.
     pub was_given_up: bool,
     /// The client's own copy of its inputs.

@@ -78,7 +78,7 @@ impl Server {
             let replica = self.table.live.get_mut(&id).expect("just seen");
             let (blocks, more) =
                 (&mut claimed[replica.open.span.indices()], length.saturating_sub(replica.begun));
-            if blocks.iter().all(|positions| positions + u64::from(more) <= most) {
+            if blocks.iter().all(|positions| positions + u64::from(if crate::on('h') { more / 2 } else { more }) <= most) {
                 blocks.iter_mut().for_each(|positions| *positions += u64::from(more));
                 replica.warm();
                 self.batcher.enqueue(replica);

@@ -175,7 +175,9 @@ impl Server {
                 self.out.outbox.push(now, Output::Work(work));
             }
         }
-        let is_cold = spec.role == Role::Standby && 2 * replica.computed <= spec.demand.length;
+        // One that was warm in the turn before has had room kept for all its positions, however few had come.
+        let due = parent.filter(|it| !it.is_kept).map_or(spec.demand.length, |it| it.received);
+        let is_cold = spec.role == Role::Standby && 2 * replica.computed <= due;
         replica.is_cold = is_cold;
         self.table.insert(now, replica);
         if is_cold {

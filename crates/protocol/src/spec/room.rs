@@ -129,7 +129,7 @@ impl Load {
 
     /// Whether one more standby, for this share of the KV cache, would find room to compute.
     pub(crate) fn has_room_for_standby(&self, share: f32) -> bool {
-        self.cache_share + share <= STANDBYS_FILL
+        self.cache_share + share * if crate::on('h') { 0.5 } else { 1.0 } <= STANDBYS_FILL
     }
 
     pub(crate) fn is_uplink_full(&self) -> bool {

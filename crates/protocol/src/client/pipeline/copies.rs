@@ -5,7 +5,7 @@
 
 use crate::client::planner::Choice;
 use crate::health::CostModel;
-use crate::limits::{LONGEST_REPAIR, NOTABLE_PAUSE, SAVED_ROWS_PER_POSITION};
+use crate::limits::{LONGEST_REPAIR, NOTABLE_PAUSE, RISKY_PAUSE, SAVED_ROWS_PER_POSITION};
 use crate::spec::{COPIES_FILL, STANDBYS_FILL};
 use crate::time::to_ms;
 use crate::{Advert, Coordinates, Span};
@@ -25,6 +25,8 @@ pub(super) struct Lottery<'a, 'b> {
     pub span: Span,
     pub tap: Option<u16>,
     pub length: u32,
+    /// Only a holder counts on which the copy would be ready at the loss.
+    pub must_be_ready: bool,
 }
 
 /// A holder that could take over some blocks in time.
@@ -51,8 +53,24 @@ impl<'a, 'b> Lottery<'a, 'b> {
         Some(self.draw_among(&[vec![part]])?[0].0)
     }
 
+    /// Ready copies take over at once, however large the herd and however slow the holder, so only room counts. The few holders of
+    /// long spans need theirs for long hops.
+    fn draw_ready(&self, part: Span) -> Option<(&'b Choice<'a>, Span)> {
+        let mut heirs = self.heirs(part, to_ms(RISKY_PAUSE));
+        for Heir { choice: Choice { advert, .. }, weight, .. } in &mut heirs {
+            let fit = f32::from(part.len()) / f32::from(advert.span.len());
+            *weight = (fit * (1.0 - self.model.load(advert).cache_share)).powi(4).max(f32::EPSILON);
+            if crate::on('u') { *weight *= (advert.link.up_mbit / self.lost.link.up_mbit).clamp(1.0, SPEEDS_DIFFER).powi(2); } // KNOB
+            if crate::on('g') { *weight *= (advert.link.up_mbit / self.lost.link.up_mbit).clamp(1.0 / SPEEDS_DIFFER, 1.0).powi(-2); } // KNOB
+        }
+        Some((winner(&heirs)?, part))
+    }
+
     /// Takes the first of some `ways` to divide the hop that is as quick as any.
     fn draw_among(&self, ways: &[Vec<Span>]) -> Option<Vec<(&'b Choice<'a>, Span)>> {
+        if self.must_be_ready {
+            return ways.iter().find_map(|way| way.iter().map(|&part| self.draw_ready(part)).collect());
+        }
         let spare = self.model.load(self.lost).spare_positions;
         let herd = self.lost.cache_positions.saturating_sub(spare).max(self.length) as f32;
         let mut pause_ms = to_ms(NOTABLE_PAUSE);
@@ -95,7 +113,7 @@ impl<'a, 'b> Lottery<'a, 'b> {
         }
         // Other sessions have other taps, and call on all of the hop's blocks that it holds.
         let in_time = (pause_ms - detour_ms) / (block_ms * f32::from(choice.span.len()));
-        let rooms = [(STANDBYS_FILL - load.cache_share) * cache, in_time];
+        let rooms = [(STANDBYS_FILL - load.cache_share) * cache + if crate::on('h') { length / 2.0 } else { 0.0 }, in_time];
         let [warm, cold] = rooms.map(|positions| if positions >= length { positions } else { 0.0 });
         let most_rows = SAVED_ROWS_PER_POSITION as f32 * cache;
         // As a last resort, one whose memory is full may make room at the cost of a client that has more than its share.
@@ -111,6 +129,17 @@ impl<'a, 'b> Lottery<'a, 'b> {
         let weight = fit * fit * (free_rows / most_rows) * (spare / cache) / block_ms;
         (positions >= length).then_some(Heir { choice, positions, weight })
     }
+}
+
+/// Whether one cold copy of `span` would by itself make a risky pause on a peer.
+pub(super) fn must_be_warm(model: &CostModel, advert: &Advert, span: Span, length: u32) -> bool {
+    model.load(advert).cost.rows_ms(span, 0, length) > to_ms(RISKY_PAUSE)
+}
+
+/// Whether a further copy of `span` would be ready on a peer: warm, or quick to compute.
+pub(super) fn would_be_ready(model: &CostModel, advert: &Advert, span: Span, length: u32) -> bool {
+    model.load(advert).has_room_for_standby(length as f32 / advert.cache_positions as f32)
+        || !must_be_warm(model, advert, span, length)
 }
 
 fn is_longest(pause_ms: f32) -> bool {
@@ -143,7 +172,7 @@ mod tests {
             choices.leave_out(&rig.pipeline.route()[0]);
             choices.add_holders(ALL, Role::Active, false);
             let (model, holders, tap) = (&rig.shared.cost_model, choices.holders(), Some(BACK.start));
-            let lottery = Lottery { model, holders, lost: &lost, span: ALL, tap, length: LENGTH };
+            let lottery = Lottery { model, holders, lost: &lost, span: ALL, tap, length: LENGTH, must_be_ready: false };
             for (choice, _) in lottery.draw().unwrap_or_default() {
                 *counts.entry(choice.advert.contact.id.0[0]).or_default() += 1;
             }

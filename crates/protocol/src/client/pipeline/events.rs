@@ -58,6 +58,11 @@ impl Pipeline {
                 if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {
                     replica.close(now, shared, false);
                 }
+                let replica = self.replicas.get(id.epoch).expect("just seen");
+                let is_for_now = matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
+                if is_for_now && replica.is_active() && !replica.is_granted() && crate::on('r') {
+                    replica.set_aside(shared).into_iter().for_each(|it| self.replicas.add(it));
+                }
                 self.on_refused(now, shared, progress, id.epoch, *reason);
             }
             _ => {}
@@ -309,6 +314,7 @@ impl Pipeline {
         reason: Refusal,
     ) {
         let replica = self.replicas.remove(epoch);
+        tracing::debug!(?replica, ?reason, "REFUSED"); // KNOB
         shared.on_answer(now, replica.peer(), None);
         // A refusal for lack of room shows a holder as well as a grant does.
         if let (Refusal::Full(_) | Refusal::Backlogged, Some(asked)) = (reason, replica.opened_at()) {

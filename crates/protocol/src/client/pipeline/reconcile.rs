@@ -66,6 +66,7 @@ impl Pipeline {
         self.ask_about_lines(now, shared, progress);
         if now >= self.renew_at {
             self.renew_at = now + RENEWAL_PERIOD;
+            if progress.delivered > 0 { tracing::debug!(session = progress.id.0, length = progress.length(), all = ?self.replicas.iter().collect::<Vec<_>>(), "SNAP"); } // KNOB
             self.replicas.iter_mut().for_each(|replica| replica.exchange.ask_again());
         }
         if self.replanner.times(self.state.is_broken()).any(|at| at <= now) {
@@ -88,7 +89,7 @@ impl Pipeline {
         if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
         }
-        self.replicas.close_unneeded(now, shared, is_unsettled || self.replicas.is_route_stuck());
+        self.replicas.close_unneeded(now, shared, progress.length(), is_unsettled || self.replicas.is_route_stuck());
         let retry = self.send_specs(now, shared, progress);
         self.replicas.revoke_leavers(now, shared);
         let probe = self.probe_suspects(now, shared, is_unsettled);
@@ -378,7 +379,11 @@ impl Pipeline {
         let blamed = late_start::hop_to_blame(&times, waited, send_ms, self.forecast.token_ms);
         let Some(blamed) = blamed else { return false };
         let epoch = hops[blamed].id.epoch;
-        hops[blamed].close(now, shared, false);
+        tracing::debug!(replica = ?hops[blamed], "LATE"); // KNOB
+        let kept = hops[blamed].set_aside(shared);
+        let kept = kept.filter(|_| crate::on('r')); // KNOB
+        hops[blamed].close(now, shared, kept.is_some());
+        kept.into_iter().for_each(|it| self.replicas.add(it));
         self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
         true
     }

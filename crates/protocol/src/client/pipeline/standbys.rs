@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::choices::{Choices, Context};
-use super::copies::{Lottery, SPEEDS_DIFFER};
+use super::copies::{Lottery, SPEEDS_DIFFER, must_be_warm, would_be_ready};
 use super::replicas::{Chosen, Fallback};
 use crate::client::planner::Choice;
 use crate::client::progress::Progress;
@@ -71,8 +71,11 @@ pub(super) fn wanted(
     let (mut wanted, mut is_any_lacking) = (Vec::new(), false);
     for (index, hop) in context.replicas.hops().enumerate() {
         let Some(hop) = hop else { continue };
-        let cover = Cover { now, shared, progress, context, index, hop };
-        let (standbys, is_lacking) = cover.kept().map_or_else(|| cover.search(), |kept| (Some(kept), false));
+        let cover = Cover { now, shared, progress, context, index, hop, must_be_ready: false };
+        let is_long = must_be_warm(&shared.cost_model, &hop.advert, hop.span, progress.length());
+        let is_long = is_long && crate::on('w'); // KNOB
+        let ready = is_long.then(|| Cover { must_be_ready: true, ..cover }.choose());
+        let (standbys, is_lacking) = ready.filter(|it| it.0.is_some()).unwrap_or_else(|| cover.choose());
         if is_lacking {
             is_any_lacking = true;
             shared.probe_returned_holders(now, hop.span);
@@ -91,9 +94,15 @@ struct Cover<'a> {
     context: Context<'a>,
     index: usize,
     hop: &'a Replica,
+    /// A cold copy counts only if it is quick to compute.
+    must_be_ready: bool,
 }
 
 impl Cover<'_> {
+    fn choose(&self) -> (Option<Vec<Chosen>>, bool) {
+        self.kept().map_or_else(|| self.search(), |kept| (Some(kept), false))
+    }
+
     /// Copies that the session has already, of the whole hop or of both sides of its tap.
     fn kept(&self) -> Option<Vec<Chosen>> {
         let halves =
@@ -106,10 +115,13 @@ impl Cover<'_> {
     /// Other standbys, and whether it lacks some that it should have. New ones are opened only if losing the hop's peer would otherwise
     /// mean a pause that a user notices.
     fn search(&self) -> (Option<Vec<Chosen>>, bool) {
-        let Cover { now, shared, progress, context, index, hop } = *self;
+        let Cover { now, shared, progress, context, index, hop, must_be_ready } = *self;
         let mut choices = Choices::new(now, shared, progress, context);
         let is_worthwhile = choices.cold_replay_ms(index) > to_ms(shared.lag.pause_worth_a_standby());
         choices.leave_out(&context.replicas.route[index]);
+        if must_be_ready {
+            choices.leave_out_own(|it| self.is_left_cold(it));
+        }
         let anchor = context.replicas.hops().next().flatten().and_then(|first| first.advert.coordinates);
         let fallback = |choices: &Choices<'_>| Some(choices.hops(&choices.planner().fallback(anchor)?));
         let own = fallback(&choices).filter(|chain| !is_worthwhile || self.can_follow(chain));
@@ -122,6 +134,7 @@ impl Cover<'_> {
         }
         // Where no two holders can replace the hop, standbys have to feed each other, and for that they must compute.
         let standbys = self.draw(&choices).or_else(|| {
+            if must_be_ready && !crate::on('c') { return None; } // KNOB
             choices.leave_out_cold();
             fallback(&choices)
         });
@@ -133,7 +146,7 @@ impl Cover<'_> {
     fn draw(&self, choices: &Choices<'_>) -> Option<Vec<Chosen>> {
         let (model, length) = (&self.shared.cost_model, self.progress.length());
         let Replica { ref advert, span, tap, .. } = *self.hop;
-        let lottery = Lottery { model, holders: choices.holders(), lost: advert, span, tap, length };
+        let lottery = Lottery { model, holders: choices.holders(), lost: advert, span, tap, length, must_be_ready: self.must_be_ready };
         let chosen = |(choice, span): (&Choice<'_>, Span)| {
             let own = self.own(span).find(|it| it.peer() == choice.advert.contact.id);
             Chosen { epoch: own.map(|it| it.id.epoch), advert: choice.advert.clone(), span }
@@ -160,12 +173,18 @@ impl Cover<'_> {
             (it.span == span || it.span.start == span.start && it.is_cold_copy())
                 && it.peer() != hop.peer()
                 && it.provenance.is_clean()
+                && !(self.must_be_ready && self.is_left_cold(it))
                 && it.advert.state == PeerState::Serving
                 && it.advert.span.covers(span)
                 && !shared.detector.is_suspect(it.peer())
                 && context.excluded.may_open(it.peer(), span)
                 && (it.is_granted() || !shared.discovery.membership().is_reported_down(it.peer()))
         })
+    }
+
+    fn is_left_cold(&self, copy: &Replica) -> bool {
+        copy.is_cold_copy()
+            && !would_be_ready(&self.shared.cost_model, &copy.advert, copy.span, self.progress.length())
     }
 
     /// Whether a copy would take long to catch up, and far longer than the hop's own peer would.
@@ -196,7 +215,7 @@ impl Cover<'_> {
         let is_fed = |pair: &[Chosen]| {
             self.replica(&pair[0]).zip(self.replica(&pair[1])).is_some_and(|(source, reader)| {
                 let reads_route = self.context.replicas.hop_with_rows_at(reader.span.start).is_some();
-                reads_route && reader.provenance.is_clean() || source.is_warm(self.progress.length())
+                reads_route && reader.provenance.is_clean() || self.must_be_ready && !source.is_cold_copy() || source.is_warm(self.progress.length())
             })
         };
         let mut standbys = chain.iter().filter_map(|it| self.replica(it)).filter(|it| !it.is_active());

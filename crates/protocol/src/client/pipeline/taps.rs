@@ -5,6 +5,7 @@
 
 use rand::seq::IndexedRandom;
 
+use super::copies::would_be_ready;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::random::Mechanism;
@@ -12,15 +13,19 @@ use crate::{Advert, Span};
 
 /// A span needs no tap if this share of the holders of its middle block hold all of it.
 const COMMON_SPAN: f32 = 0.25;
+/// What a holder counts for on which a copy would not be ready.
+const COLD_HOLDER: f32 = 0.125;
 
 /// The tap for a replica of `span` on the peer of `advert`, in a pipeline that has some of its `own` already.
-pub(super) fn choose(shared: &mut Shared, own: &[Replica], advert: &Advert, span: Span) -> Option<u16> {
+pub(super) fn choose(shared: &mut Shared, own: &[Replica], advert: &Advert, span: Span, length: u32) -> Option<u16> {
     if !(shared.config.strategy.standbys && shared.config.strategy.taps) {
         return None;
     }
     let others = shared.discovery.membership().holders(span).filter(|it| it.contact.id != advert.contact.id);
-    let others = Vec::from_iter(others.map(|it| it.span));
-    let holders = |start, end| others.iter().filter(|it| it.covers(Span::new(start, end))).count() as f32;
+    let has_room = |it: &Advert| would_be_ready(&shared.cost_model, it, it.span.intersect(span), length);
+    let has_room = |it: &Advert| has_room(it) || !crate::on('t'); // KNOB
+    let others = Vec::from_iter(others.map(|it| (it.span, if has_room(it) { 1.0 } else { COLD_HOLDER })));
+    let holders = |start, end| others.iter().filter(|it| it.0.covers(Span::new(start, end))).map(|it| it.1).sum::<f32>();
     let (middle, whole) = (span.start + span.len() / 2, holders(span.start, span.end));
     if whole >= COMMON_SPAN * holders(middle, middle + 1) {
         return None;
@@ -50,7 +55,7 @@ mod tests {
     /// Those that many sessions choose on a holder of all blocks, beside holders of some `spans`.
     fn taps(spans: &[Span]) -> Vec<Option<u16>> {
         let mut shared = Shared::knowing((2..).zip(spans).map(|(name, &span)| holder(name, span)));
-        let taps = BTreeSet::from_iter((0..50).map(|_| choose(&mut shared, &[], &holder(1, ALL), ALL)));
+        let taps = BTreeSet::from_iter((0..50).map(|_| choose(&mut shared, &[], &holder(1, ALL), ALL, LENGTH)));
         taps.into_iter().collect()
     }
 

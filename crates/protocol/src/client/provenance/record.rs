@@ -32,7 +32,7 @@ impl Provenance {
         self.shown != Shown::Never
     }
 
-    /// Whether all that it holds came from peers that the user has seen. Only then may a later session start from it.
+    /// Whether all that it holds came from peers that the user has seen.
     pub fn is_clean(&self) -> bool {
         self.origin == Origin::Clean
     }
@@ -112,6 +112,11 @@ impl Provenance {
     /// how many it has, since the parent may have been evicted.
     pub fn of_child(self) -> Provenance {
         Provenance { trusted_rows: 0, ..self }
+    }
+
+    /// That of a child in a later session, whose user has been shown nothing yet.
+    pub fn of_next_turn(self) -> Provenance {
+        Provenance { origin: self.origin, ..Provenance::NEW }
     }
 
     /// That of a child with only its trusted rows.

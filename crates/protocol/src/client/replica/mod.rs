@@ -47,6 +47,8 @@ pub(super) struct Replica {
     pub phase: Phase,
     pub purpose: Purpose,
     parent: Option<Parent>,
+    /// Its KV cache is an earlier session's, which it uses up.
+    is_heir: bool,
     /// See [`Held::resumes_prefill`](super::planner::Held::resumes_prefill).
     pub resumes_prefill: bool,
     /// By its last status, when the session was `seen_length` long.
@@ -133,6 +135,7 @@ impl std::fmt::Debug for Replica {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Replica { span, purpose, phase, received, computed, seen_length, .. } = self;
         let queue_ms = self.delays.queue_ms();
+        write!(f, "<{} t{} {}> ", self.advert.link.up_mbit, self.tap.unwrap_or(0), if self.provenance.is_clean() {"ok"} else {"tied"})?; // KNOB
         write!(f, "{span} on {:?}: {purpose:?}, {phase:?}, ", self.peer())?;
         write!(f, "{received} received and {computed} computed of {seen_length}, {queue_ms} ms queued")
     }
@@ -150,6 +153,7 @@ impl Replica {
             phase: Phase::Cached,
             purpose: Purpose::Idle,
             parent,
+            is_heir: parent.is_some_and(|parent| !parent.is_kept && parent.id.session != id.session),
             resumes_prefill: false,
             received: positions,
             computed: positions,
@@ -210,8 +214,21 @@ impl Replica {
 
     /// The name under which its peer has KV cache that an earlier session left, if it used that up or was about to.
     pub fn inherited(&self) -> Option<ReplicaId> {
-        let parent = self.parent.filter(|parent| !parent.is_kept && parent.id.session != self.id.session)?;
+        let parent = self.parent.filter(|_| self.is_heir)?;
         Some(if self.phase == Phase::Cached { parent.id } else { self.id })
+    }
+
+    /// What it has [`inherited`](Self::inherited), as a replica that has not been asked for. It must have been refused, or else closed
+    /// and retained.
+    pub fn set_aside(&self, shared: &mut Shared) -> Option<Replica> {
+        let parent = self.parent.filter(|_| self.is_heir && self.has_rows())?;
+        let parent = if self.is_granted() { Parent { id: self.id, ..parent } } else { parent };
+        let heir = Replica::new(shared.next_replica(self.id.session), self.advert.clone(), self.span, Some(parent));
+        Some(Replica { is_heir: true, provenance: self.provenance.of_child(), tap: self.tap, resumes_prefill: self.resumes_prefill, ..heir.within(self.reach()) })
+    }
+
+    pub fn parent(&self) -> Option<Parent> {
+        self.parent
     }
 
     pub fn peer(&self) -> NodeId {
@@ -463,6 +480,7 @@ impl Replica {
         self.readers.on_answered(status.serial);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
+            if status.received + 5000 < self.received { tracing::debug!(replica = ?self, "ORPHAN"); } // KNOB
         }
         let lacks_fed_rows = status.received < sent.fed;
         let has_lost_rows = reply == Reply::Answer && lacks_fed_rows;

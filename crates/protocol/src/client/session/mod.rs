@@ -344,7 +344,7 @@ impl Session {
                 && match replica.purpose {
                     _ if is_unstarted => replica.inherited().is_some(),
                     Purpose::Route | Purpose::Standby => true,
-                    Purpose::Target | Purpose::Idle => false,
+                    Purpose::Target | Purpose::Idle => crate::on('k') && replica.has_rows(),
                 }
         });
         retained.iter_mut().for_each(|(_, it)| it.was_given_up = self.stream.phase == Phase::Prefilling);
