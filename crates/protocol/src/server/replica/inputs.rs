@@ -173,7 +173,12 @@ impl Replica {
             .length
             .saturating_sub(1)
             .max(end.saturating_sub(self.open.window + MOST_DRAFTS + 1));
-        for position in confirmed.start.max(awaited).max(self.inputs.first().min(self.outputs.first()))..end {
+        for position in confirmed
+            .start
+            .max(awaited)
+            .min(end.saturating_sub(1))
+            .max(self.inputs.first().min(self.outputs.first()))..end
+        {
             let log = if position < self.inputs.first() { &self.outputs } else { &self.inputs };
             tell(position + 1, log.prefix_at(position));
         }
