@@ -37,7 +37,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 333
+## Fixed: 334
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -198,6 +198,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K10. In the simulator, far connections were slow for seconds after a short cut](k10d-a-short-cut-leaves-connections-slow.md)
 - [K10e. After a heal, a client took the cut that had ended for one between its peers](k10e-a-healed-cut-is-bridged.md)
 - [K10f. A session that waited for a replay kept a target that had lost a hop](k10f-a-broken-target-is-kept.md)
+- [K10g. At a heal, a session's own warm chain was refused as a newcomer](k10g-a-warm-chain-is-refused-at-the-heal.md)
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K12d. A repair waited out the dial of a dead replacement](k12d-a-repair-waits-out-a-dial.md)

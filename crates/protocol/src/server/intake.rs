@@ -142,6 +142,11 @@ impl Server {
             {
                 Ok(Growth { end: length, ..growth })
             }
+            // A session that moves back to its own KV cache is no newcomer, and a refusal would only cost it a replay.
+            Err(Refusal::Backlogged) if spec.demand.has_tokens() && begun + BACKGROUND_ROWS >= length => {
+                let repair = self.applicant(now, owner.0, span, Class::Repair, spec.demand, begun);
+                self.admission.check(self.table.store(), &repair).map(|()| growth)
+            }
             verdict => verdict.map(|()| growth),
         }
     }
