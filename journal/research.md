@@ -54,3 +54,15 @@ Behind 0.25 Mbit/s the recording needed 38 s, and the session was refused at 28 
 
 **A wrong guess.** At first one pass still took 13.5 times as long as the last block's, and small batches were suspected. But every process was idle: [the gateway's socket](bugs/long-answers-crawl.md) sent 2 MB/s.
 So one pass alone gained little, and with that fixed the ratio is 1.5, for 1,000 tokens of SmolLM2-135M.
+
+## Beside the baselines
+
+[BENCHMARKS.md](../docs/BENCHMARKS.md#a-researchers-jobs) has the latest run. An earlier one, on less busy cores, gave 14.1 s against 34.8 for the evaluation, 1.55 against 0.73 for hidden states, and 1.95 against 20.3 for `n=8`.
+A round of all 500 prompts did not end within the four minutes that it was given.
+
+**Hidden states miss the aim of 1.5 times.** The last block's alone took 1.5 to 1.7 s where all took 2.0 to 2.2, so even with free transfer the prefill would be over it. In a profile 64% of the samples are in the vector kernels,
+and 8% in `memmove`. transformers is faster in bfloat16 than in float32 on this CPU, while our sums must have the same bits everywhere. Not tried: a release build, and fewer copies between the peer's log and the NumPy array.
+
+## What was checked
+
+`scripts/same-histories` found all 403 histories the same with these changes as without. With forward hooks, transformers' hidden states are within 0.0001 of ours for `seeded:8`, and within 1.5% of their length for SmolLM2-135M in `Q4_1`.

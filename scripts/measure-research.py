@@ -134,7 +134,7 @@ TASKS: dict[str, Callable[[Sides], tuple[Run, Run, str]]] = {
     "evaluation": evaluation,
     "states": states,
     "choices": lambda sides: completions(sides, 1, 512, n=8, max_tokens=32),
-    "prompts": lambda sides: completions(sides, 500, 16, n=1, max_tokens=16),
+    "prompts": lambda sides: completions(sides, sides.args.prompts, 16, n=1, max_tokens=16),
 }
 
 
@@ -151,6 +151,7 @@ def main() -> None:
     parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct", help="a Hugging Face name or folder")
     parser.add_argument("--dtype", default="auto", help="what transformers computes in; by default, what the weights are stored in")
     parser.add_argument("--shots", default="first_n", choices=["first_n", "default"], help="the same examples, as in MMLU, or shuffled")
+    parser.add_argument("--prompts", type=int, default=500)
     parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     checking.fetch_smollm2()
