@@ -76,7 +76,7 @@ So the planner charges a ring its client's round trip for the share of trips tha
 | the client's distance | 99, 97 | 137, 130 | 4.1, 2.5 | 2.7, 2.6 |
 | **trips, and a toll for each token** | 96, 95 | 139, 126 | 4.0, 2.7 | 2.8, 2.7 |
 
-At full size, on seed 1 with `tail_s=40`, the three together took the pace from 205 / 255 to 191 / 248, `first_token_p99` from 7.5 s to 6.0, and refusals from 120 to none.
+At full size, on seed 1 with `tail_s=40`, the three together took the pace from 205 / 255 to 191 / 248, `pause_p99` from 2.6 s to 2.2, `first_token_p99` from 7.5 s to 6.0, and refusals from 120 to none.
 
 ## Right drafts can starve copies too
 
@@ -97,6 +97,18 @@ The price missed that in two ways. A right draft pays only a tenth of it. And th
 
 Busy links and short queues are everyday in the main job, so those rules would stop most of its drafts. What is kept is **one copy more than 30%**. On seeds 21 to 40 that broke nothing, with 12 near misses and a pace
 of 329 / 464, against 2 and 360 / 437 without drafts. So drafts gain little there, and the slowest sessions lose.
+
+Before that rule, the gate's cheap scenarios ran with drafts and without, on seeds 1 to 5. The other five broke nothing and refused nobody either way.
+
+| without drafts; with them | broken | refused | `pace_p50`, ms | `pause_p99`, s |
+| --- | --- | --- | --- | --- |
+| `real-links` | 0; 2 | 0; 0 | 358; 252 | 1.0; 5.3 |
+| `two-sites` | 4; 11 | 0; 0 | 291; 173 | 4.7; 5.9 |
+| `friends` | 0; 1 | 0; 1 | 241; 156 | 4.3; 6.3 |
+| `shared-cores` | 0; 1 | 0; 1 | 355; 251 | 3.9; 3.2 |
+| `lan` | 0; 0 | 0; 0 | 95; 69 | 0.3; 3.4 |
+
+`two-sites` had all eleven on seed 2, where a peer freezes 3 s after it has taken over a herd. `friends` refused a session just after a holder of its blocks had moved away. `cpus` was 1.7 times as fast.
 
 ## Following the bottleneck
 
