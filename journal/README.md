@@ -49,9 +49,11 @@ Read these first, in this order.
 | [membership-and-cuts](membership-and-cuts.md) | old reports of failure do not cross a healed cut; near contacts in other shards |
 | [coming-back](coming-back.md) | a peer returns with its clock set back, or at another address |
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
+| [growth](growth.md) | a scale model of 700 to 7,000 peers; what breaks at 100,000; why shards do not follow regions |
 | [tours](tours.md) | the status and the dashboard read one peer of each shard |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
-| [seams](seams.md) | spans begin and end on an uneven grid |
+| [seams](seams.md) | spans once began and ended on an uneven grid |
+| [loose-ends](loose-ends.md) | spans carry on from their neighbours' loose ends, and neighbours count by their throughput |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |
 
 ## The network
@@ -67,6 +69,8 @@ Read these first, in this order.
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
+| [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
+| [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
 
 ## Strangers
@@ -117,6 +121,7 @@ Read these first, in this order.
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
+| [long-contexts](long-contexts.md) | copies that are ready; replicas that outlast refusals and turns; a price for thin uplinks |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
 | [research](research.md) | one pass for choices, endings and hidden states; steering and patching |
 | [key-order](key-order.md) | a call's arguments may come in any order |

@@ -37,11 +37,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 329
+## Fixed: 334
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
+- [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
@@ -180,6 +181,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
 - [K1f. A hop that had left the route kept its bridge](k1f-a-bridge-outlives-its-route.md)
+- [K1g. Another token's row could confirm a departed hop's draft](k1g-a-correction-confirms-a-forged-draft.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
@@ -196,6 +198,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K10. In the simulator, far connections were slow for seconds after a short cut](k10d-a-short-cut-leaves-connections-slow.md)
 - [K10e. After a heal, a client took the cut that had ended for one between its peers](k10e-a-healed-cut-is-bridged.md)
 - [K10f. A session that waited for a replay kept a target that had lost a hop](k10f-a-broken-target-is-kept.md)
+- [K10g. At a heal, a session's own warm chain was refused as a newcomer](k10g-a-warm-chain-is-refused-at-the-heal.md)
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K12d. A repair waited out the dial of a dead replacement](k12d-a-repair-waits-out-a-dial.md)
