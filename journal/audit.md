@@ -3,9 +3,57 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
-## With drafts on by default, seeds 1401 to 1414
+## f9cb6766 and bba992c4, with drafts on by default, seeds 1401 to 1414
 
-The seeds were named beforehand: 1401 and 1402 for the new worlds' first runs; on bba992c4, 1403 with the default drafter and 1404 with `seeded:2`; on the last build, 1411 and 1413 with the default, and 1412 and 1414 with `seeded:2`.
+The seeds were named beforehand: 1401 and 1402 for the new worlds' first runs; on bba992c4, 1403 with the default drafter and 1404 with `seeded:2`; on f9cb6766, 1411 and 1413 with the default, and 1412 and 1414 with `seeded:2`.
+
+Both are optimised dev builds. **No token, digest, score, embedding or hidden state was wrong, no batch lost or repeated an answer,** and no node died.
+
+| | runs | broke nothing | `SHORT OF CPU` | sessions | tokens | faults | other answers compared | right and wrong drafts | `capacity` excused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f9cb6766 | 33 | 24 | 28 | 6,303 | 683,407 | 413 | 2,230 | 71,754 and 147,902 | 101 |
+| bba992c4 | 22 | 17 | 17 | 2,736 | 173,297 | 292 | 2,747 | 41,388 and 85,922 | 33 |
+
+Up to nine ran at once, on three to six cores of a crowded machine. **So they show exactness, and little of time.** Those that were short are marked * below.
+
+| drafter | worlds on f9cb6766 |
+| --- | --- |
+| both | `taps` on two seeds each; `apis`, `departed`, `pairs`, `twice`; the new `streams` and `steering` |
+| the default | `cold` and `drafts` on two seeds; `verified`, `calm`, `stored`, `liar`, `heal`; the new `batches`, `turns` and `untold` |
+| `seeded:2` | `far`, `ragged`, `public` |
+
+The stories, the intruders, `storm`, the worlds of scarcity and those with SmolLM2 did not run, among others.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| **not proven, no test:** copies are missing on a busy machine | B3, 3, 80; B4; 6 | 11 to 16 waits a run, of up to 21 s, at every loss. One `busy` with room | `taps`: 1403*, 1404*, 1411*, 1412*, 1413, 1414 |
+| a loss between two turns, and perhaps the same | 81; B4, 9 | a follow-up waited 13 to 23 s at all nine losses. On 1413 two answers also waited up to 14 s | `cold`: 1404*, 1411*, 1413 |
+| **new, not proven, no test:** confirmations are dropped | B3, B4, 3, 23 | 5 waits of up to 41 s, and 4 of up to 43 s, among overlapping faults | `drafts:1411`*, `far:1412`* |
+| not traced | 5 | one `capacity` beside ample room | `streams:1412`* |
+
+**`taps` broke in all six runs whose timers were 12 to 37 ms late** (the median of each second's worst), **and held in the three with 4 to 6 ms,** with waits of at most 5.0 s. Those three were on seed 1403, and ran together: bba992c4 with no drafts, and, outside the totals,
+a slightly earlier and a slightly later build with the default. It has not held on f9cb6766. In `taps:1403` about half of the sessions replayed from their start, through the thin uplinks. A client whose event loop is overloaded opens no standbys (`pause_worth_a_standby`), which would explain it.
+
+**The confirmations.** Short sessions said `replaying` with no row done for 8 to 14 s, after several changes of route. By reading, the fix of K1g can do that. A peer repeats its words for the rows ahead at each poll, under a new serial, so the
+client's list of 128 fills while no token comes. If that replica then gets another source, the word for the awaited row is dropped. Both seeds were run again to get logs, within the totals, and held, so the logs show nothing. `far:1412` also held on bba992c4.
+
+**Two of the five findings on bba992c4 were the new worlds' own faults.** `batches:1401` took the count of lines that were done, which includes a bad one, for that of answers. `steering:1401` did not know that requests for `n` choices or scores leave KV cache too.
+
+### Tests that were changed since 3971e88f
+
+They were read, and not run.
+
+| test | as strict? |
+| --- | --- |
+| `false_adverts.rs`, `liar.rs`, `random_worlds.rs`, `test_drafts.py`, `test_client.py`; W2b's, with the same 20 runs and limit; those that only gain an argument | yes |
+| `overstatements.rs` | stricter, since K18's case has a limit. K18b's expected failure stops at its first case, so only the harness's 90 s bound its three |
+| `test_terminal.py` | nearly: it allows the documented "a trip", and never demands it |
+| `test_reuse.py`, `test_metrics.py` | the same counts, but **no longer under the default** |
+| the unit test of `server/load.rs` | **no.** It held a full uplink to between 0.5 and 0.75. Its successor in `uplink.rs` asks only that copies lower admissions |
+| that of `placement/seams.rs` | it went with the design that it tested |
+| `slow_bridges.rs`, and those of steering and of one pass | new, and sound |
+| `delays.rs` | new. Its limit was raised from 7 s after a failure. 10 s is the promise, and the old code's 18 s would fail it |
+| W2b's burst | new. **Its downlinks were widened after a wait of 10.6 s,** which broke a promise, and now has no test |
 
 ## 680bf713, seeds 1311 to 1322
 
@@ -46,6 +94,7 @@ Two faults were found by reading, shown by `strangers/draft_streams.rs`, and fix
 
 **One doubt is left, and has no test.** A new source's committed row that replaces an inherited draft counts as confirming that position, while the draft may still lie further down the chain.
 To change a token it would take a forged draft with the true prefix, a wrong token from a ring's last hop that has also left, and the loss of both the correction and the first hop's report of the mismatch.
+A second reading found that no message need be lost, only outrun. That is [K1g](bugs/k1g-a-correction-confirms-a-forged-draft.md).
 
 ## 31e4ad4f, seeds 1201 to 1212
 
