@@ -56,3 +56,9 @@ A session waits at most 12 s for its turn, since it may then ask peers for 14 s,
 Beside a batch of 500 requests like Alice's on the 135M, Bob's answers went from 0.6 s to 1.5 to 2.4 s, and one of eight to 5.0 s.
 
 Its answers file is its only state. A separate log of progress would need two writes to agree after a crash. Failures are kept out of that file, so a mended line gets one answer, and not an error and an answer.
+
+## Prompts that wait for something else
+
+The line grows with what has been read in the last second, so it stayed at one prompt for each peer wherever a first token takes longer for another reason than compute. After a peer and a gateway were killed together,
+the peer that was left took that for a cut, and had each newcomer wait 3 s. A batch of ten tiny requests then took 34 s, and a test timed out.
+Up to eight prompts now also start together if adverts say that they take 100 ms in all. That batch takes 7 s.

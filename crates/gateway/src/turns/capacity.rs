@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// A swarm that is given what it reads in this time has a queue of about this length.
 const QUEUE: Duration = Duration::from_secs(1);
+/// Prompts that together take no longer than this hold nobody up.
+const MOMENT_MS: f32 = 100.0;
 
 /// What its adverts say.
 #[derive(Clone, Copy, Default)]
@@ -17,6 +19,8 @@ pub struct Capacity {
     pub peers: usize,
     /// How many sessions they serve before a step takes half as long again.
     pub easy_sessions: usize,
+    /// How many tokens they read in a moment. The prompts under way may be waiting for something else, such as a long round trip.
+    pub easy_tokens: usize,
 }
 
 impl Capacity {
@@ -26,7 +30,12 @@ impl Capacity {
             let costs = serving.clone().filter(|it| it.span.contains(block)).map(|it| it.load.cost);
             costs.map(|cost| cost.step_ms / cost.position_ms / 2.0).sum::<f32>() as usize
         };
+        let position_ms = |block| {
+            let holders = serving.clone().filter(|it| it.span.contains(block));
+            holders.map(|it| it.load.cost.position_ms).reduce(f32::max).unwrap_or(f32::INFINITY)
+        };
         Capacity {
+            easy_tokens: (MOMENT_MS / (0..blocks).map(position_ms).sum::<f32>()) as usize,
             peers: serving.clone().count(),
             easy_sessions: (0..blocks).map(easy_sessions).min().unwrap_or(0),
         }

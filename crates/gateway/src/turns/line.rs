@@ -16,6 +16,8 @@ use crate::keys::Account;
 
 /// A key with no more sessions than this is a person or an agent, and they start at once.
 const FEW: usize = 4;
+/// However short they are, no more prompts than this start together on the adverts' word alone.
+const MOST_EASY: usize = 8;
 /// Peers let a prompt pass those that are so many times as long, which may take minutes.
 const FAR_LONGER: usize = 32;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
@@ -202,8 +204,10 @@ impl Line {
                 let next = party.at(Stage::Waiting).values().next().unwrap_or(&0);
                 let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
                 let with_next = starting.filter(|&&tokens| tokens <= FAR_LONGER * next).chain([next]);
-                let prompts = with_next.clone().count();
-                prompts <= self.capacity.peers.max(1) || self.throughput.covers(prompts, with_next.sum())
+                let (prompts, tokens) = (with_next.clone().count(), with_next.sum());
+                prompts <= self.capacity.peers.max(1)
+                    || prompts <= MOST_EASY && tokens <= self.capacity.easy_tokens
+                    || self.throughput.covers(prompts, tokens)
             }
         }
     }
@@ -238,7 +242,11 @@ mod tests {
     type Place = (Ticket, watch::Receiver<Signal>);
 
     fn shared() -> Line {
-        Line { is_shared: true, capacity: Capacity { peers: 2, easy_sessions: 3 }, ..Line::default() }
+        Line {
+            is_shared: true,
+            capacity: Capacity { peers: 2, easy_sessions: 3, easy_tokens: 0 },
+            ..Line::default()
+        }
     }
 
     fn join(line: &mut Line, account: &Arc<Account>, is_spare: bool, count: usize) -> Vec<Place> {
@@ -283,6 +291,16 @@ mod tests {
         let alice = join(&mut line, &Account::new("alice"), false, 100);
         run(&mut line, &alice[..FEW]);
         assert_eq!(started(&alice), 2 * FEW);
+    }
+
+    #[test]
+    fn prompts_that_take_only_a_moment_do_not_wait_for_each_other() {
+        let started = [50, 5000].map(|easy_tokens| {
+            let mut line = shared();
+            line.capacity.easy_tokens = easy_tokens;
+            started(&join(&mut line, &Account::new("alice"), true, 100))
+        });
+        assert_eq!(started, [5, MOST_EASY]);
     }
 
     #[test]
