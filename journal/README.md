@@ -25,8 +25,10 @@ Read these first, in this order.
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [thin-links](thin-links.md) | a peer learns its uplink from the queue that all its packets share; a client keeps a small window of bulk for a thin peer |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
+| [far-chains](far-chains.md) | a toll that was too dear sent the slowest sessions to an idle, distant region |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [repair-tail](repair-tail.md) | what the slowest repairs wait for, and why replays are not striped |
+| [last-waits](last-waits.md) | why swarms with few holders still had long waits: taps, and a downlink's quotes and shares |
 | [outdated](outdated.md) | seven older ways to survive a loss, each taken out alone and put back |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
@@ -54,6 +56,7 @@ Read these first, in this order.
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [seams](seams.md) | spans once began and ended on an uneven grid |
 | [loose-ends](loose-ends.md) | spans carry on from their neighbours' loose ends, and neighbours count by their throughput |
+| [shared-seams](shared-seams.md) | all regions come to use the same seams, so that few hops need a tap |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |
 
 ## The network
@@ -68,7 +71,7 @@ Read these first, in this order.
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
-| [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
+| [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; a wait may ask for only so many replicas; the heal still brings a storm of dials |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |

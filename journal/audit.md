@@ -3,6 +3,96 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 82725992, seeds 1531 and 1532
+
+A release build. The seeds were named beforehand: 1531 with the default drafter, and 1532 with `seeded:2`.
+**36 runs, 8,808 sessions, 680,415 tokens and 581 faults. No token, digest, score, embedding or hidden state was wrong, no node died, and no answer under way broke the 10 s.** 32 runs broke nothing.
+Clients counted 25,252 right drafts and 63,658 wrong ones. `capacity` was excused 167 times, never for a wait of over 10 s.
+
+Four ran at once on four cores of a crowded host, and 31 were `SHORT OF CPU`. A run's *lateness* is the median of each second's latest timer.
+
+| seed | worlds, with their lateness in ms |
+| --- | --- |
+| 1531 | `apis` 53, `batches` 30, `calm` 52, `cold` 62, `conversations` 44, `cramped` 94, `departed` 62, `dht` 55, `drafts` 65, `drawn` 52, `heal` 25, `homes` 16, `impostor` 51, `liar` 61, `liars` 21, `outvoted` 18, `pairs` 22, `public` 59, `real` 37, `reloading` 69, `slow` 26, `standby` 16, `steering` 64, `stored` 10, `storm` 86, `taps` 64, `turns` 25, `untold` 59 |
+| 1532 | `cold` 55, `drafts` 66, `drawn` 21, `far` 62, `steering` 36, `taps` 34, `twice` 48, `verified` 17 |
+
+The other worlds did not run on it, among them `crowd`, `seventy`, `overload` and `heavy`, which shows P6.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| [a loss between two turns](bugs/admission-a-loss-between-two-turns.md) | 81 | at three of six losses one follow-up, with no cached token, took 12.7 to 15.5 s. Answers under way waited at most 1.9 s | `cold`: 1531, 1532 |
+| **new, no test:** a limit in [LIMITS.md](../docs/LIMITS.md#room) | 108 | one caller was refused 60 ms after a batch that filled the swarm had been killed. By reading, its sessions had left the line when the peers' refusals came, so `claim_room` saw nobody to make way | `batches:1531` |
+| the check asks too much | 88 | a verified follow-up had no cached tokens. Five of its six hops went on from their KV caches. The planner left the sixth, whose replay it priced at 8 ms, and `cached_tokens` is the least of all hops. `public:1311` showed the same. The world is unchanged | `public:1531` |
+
+## Four builds before it, seeds 1501 to 1522
+
+No token or digest was wrong in any of these. Most shared their cores with several other runs, and at one sample the host took half of those cores' time.
+
+| build | seeds | runs | broke nothing | `SHORT OF CPU` | lateness, ms | sessions | tokens | faults | `capacity` excused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9c49f2a1, dev | 1501 to 1504 | 30 | 22 | 27 | 8 to 304 | 10,061 | 491,456 | 486 | 770 |
+| that with the gauge's mend | 1503 and 1504 again | 8 | 3 | 8 | 78 to 194 | 453 | 34,952 | 139 | 119 |
+| b8b3ca6f, release | 1511, 1512 | 27 | 24 | 27 | 54 to 110 | 5,842 | 540,276 | 321 | 24 |
+| 62963f06, dev | 1521, 1522 | 16 | 12 | 16 | 45 to 89 | 4,028 | 197,802 | 239 | 25 |
+
+Only 9c49f2a1 had `growth`, `outgrow`, `queue`, `heavy`, `crawl`, `comeback`, `overload`, `long-answers`, `friends`, `checkpoint`, `tools`, `glutton` and `reconnect`.
+
+### Copies were missing through a wrong estimate
+
+The guess had been that only an overloaded client sheds its standbys. The logs showed conversations that never asked for one. `cold_replay_ms` priced a loss by the quickest holder of any part of the hop, with room or not.
+That works out at about 0.7 s, where the planner's own figure after the loss was 6 s. A client that merely waits for a core opens no standby for under 2 s.
+
+| a loss is priced by | `taps`: the longest wait, and the lateness | `cold`: the same | broken routes with no standby in `cold` |
+| --- | --- | --- | --- |
+| the quickest holder (9c49f2a1) | 3.5 s at 8 ms; 21 s at 49 | 11.8 s at 11 ms | 6 of 14, at that loss |
+| the slowest block's quickest holder with some room (b8b3ca6f) | 2.1 s at 63 ms; held at 74 | 24 s at 70 ms; 20 s at 73. B4 broke too | 51 of 52, on 1511 |
+| the last holder that the whole herd needs (62963f06) | 1.9 s at 69 ms | follow-ups alone: 14 s at 72 ms; 17 s at 82 | 0 of 42, on 1522 |
+
+The second row also lets an overloaded client open some.
+
+### The waits with drafts came from the uplink's gauge
+
+Alone, `drafts:1501` and `far:1502` held. With four runs on two cores, sessions again said `replaying` with no row done. A new hop had none of its 25 to 130 rows for 6 s, while its source forwarded other sessions' steps.
+Those sources had taken spikes of delay for a thin uplink: in `drafts:1503`, ten of eleven came to believe in under 1 Mbit/s, on links with no limit. The spikes are real, since the audit's delay line waits for a core too.
+That, and not the confirmations, probably caused the earlier waits of over 40 s, which had no logs. [Its page](bugs/peer-a-delay-passes-for-a-thin-uplink.md) has the mend.
+
+| waits of over 10 s, and the longest | lateness, ms | `drafts:1503` | `drafts:1504` | `far:1504` |
+| --- | --- | --- | --- | --- |
+| before the mend | 49 to 54 | 6, 19.7 s | 0 | 3, 12.0 s |
+| after it | 78 to 97 | 3, 17.5 s | 1, 13.9 s | 0 |
+| after it, by mistake with seven runs on the two cores | 129 to 152 | 66, 57 s | 50, 41 s | 59, 45 s |
+
+The rows differ in lateness, so they do not measure the mend. In the second, 59 of 258 falls of the estimate still passed for proven. The third also had hundreds of false `no_holder`, false refusals,
+tokens under a dead peer's route (12), and a gateway that could not join (61). In the first, `capacity` was false three times.
+
+### The rest
+
+| bug | broke | how | world:seed, and lateness |
+| --- | --- | --- | --- |
+| failures in a row, a limit in LIMITS.md | B3, B4 | a verified session waited 11.4 s, and another 10.5 s. Three or four peers of its chains failed in that wait, and it spent 4 s before both began anew. 23 held | `drafts:1512`, 86 ms; `drafts:1521`, 68 |
+| P6 | B3, 3 | 3 waits of up to 15.6 s; one of 11.8 s, behind a queue of 5 s at a peer whose step takes 1.4 s | `heavy:1503`, 26; `drawn:1521`, 62 |
+| the machine stood still | B3, B4, 4, 23, 36 | waits of up to 12.5 s with no notice, just when the recorder's own timer was 12.2 s late. Twice more it was 6.5 s late | `liars:1503`, 99 |
+| far short of CPU; not traced | 5, 6, 7, 36 | 24 `no_holder` up to 8.6 s after a return, a refusal after 32.5 s, and streams that were silent for up to 5.4 s | `friends:1503`, 212; `storm:1503`, 304 |
+
+**The intruder's frames were out of date again,** since `Load` had grown. `thief:1503` failed for that, outside the totals. `impostor:1503` passed although the nodes could not read its adverts, so it shows nothing.
+An attack now fails its run if a node warns of a malformed frame. After `garble` the nodes' warnings are rationed, so in `intruder` that could still be missed.
+
+Promises 113 to 128 were added, from pages that the list had not covered.
+
+### Tests that were changed
+
+They were read, and not run. So was the protocol's diff since 9d86995d, in which no way to a wrong token or an endless wait was found.
+
+| test | as strict? |
+| --- | --- |
+| the audit's `steering` and `batches`; the gateway's with `easy_tokens` | yes. `batches` may miss one answer in the instant after a line has failed |
+| W2b's burst | stricter: it has its narrow downlinks again |
+| K18b's | stricter: all three cases run, and none may pass 15 s |
+| those of `taps.rs`, `seams.rs` and a holder's weight | they follow their designs. No test now depends on `COMMON_SPAN` |
+| the gauge's | its full link leaves 30,000 bytes unsent, where it left one, since a jam now needs 4 kB |
+| `scale.rs`, with long round trips | the old one was wrong: where tokens come every 4.5 s, promise 4 needs a notice. It allows only that one, and does not demand it. Two waits of 5.1 s in that history had none, which is K14g |
+| that of shared seams | new. **Its bound was loosened after a failure,** from 48 spans to 60. By its commit's figures the old design has at least 61 |
+
 ## f9cb6766 and bba992c4, with drafts on by default, seeds 1401 to 1414
 
 The seeds were named beforehand: 1401 and 1402 for the new worlds' first runs; on bba992c4, 1403 with the default drafter and 1404 with `seeded:2`; on f9cb6766, 1411 and 1413 with the default, and 1412 and 1414 with `seeded:2`.

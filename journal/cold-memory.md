@@ -39,9 +39,24 @@ In the first run's profile the model has 32% and the kernel 25%.
 | moves | 867, 865, 825 | 67, 77, 58 |
 | peak memory, GB | 25, 32, 30 | 45, 45, 39 |
 
-The median is 32% less. **But this machine was far slower than [the earlier ones](waiting-for-a-core.md#as-700-processes), and both builds were overloaded.** Some of the gain is that 4fe21244 makes more work when it is late.
+The median is 32% less. **But that machine was far slower than [the earlier ones](waiting-for-a-core.md#as-700-processes), and both builds were overloaded.** Some of the gain is that 4fe21244 makes more work when it is late.
 The pair was not run on a machine that carries the load, where the gain may be under a fifth. The newer build also had gathering standbys, which were then left out, and [shorter lingering](connections.md).
 Its false notices were not traced.
+
+## On a machine that carries the load
+
+The same command and method, for seeds 9301 to 9303. No run broke a promise.
+
+| | 4fe21244 | 9d86995d |
+| --- | --- | --- |
+| CPU a token, ms | 6.74, 5.81, 6.14 | 5.17, 5.12, 5.45 |
+| `pace_p99`, ms | 428, 360, 395 | 330, 344, 344 |
+| `pause_p99`, s | 3.6, 2.9, 3.2 | 3.0, 3.5, 3.9 |
+| timers late, p99, ms | 64, 28, 43 | 7, 6, 12 |
+| moves | 390, 194, 326 | 10, 4, 5 |
+| peak memory, GB | 39, 44, 40 | 53, 53, 52 |
+
+**The median is 16% less, which misses the fifth that was wanted.** It costs a third more memory.
 
 ## Tried, and left out
 

@@ -134,6 +134,86 @@ or a client that is far from a chain with room. They already send nearly every d
 
 With `--drafts` the fuzzer failed 7 of seeds 0 to 2,999, none by a wrong token or a stuck session. Six of those fail without drafts too.
 
+## The audit's long waits
+
+Two drafting sessions of [the audit](audit.md) waited over 40 s at `replaying` 0, after several changes of route. The wrong guess was [a dropped confirmation](bugs/k1g-a-correction-confirms-a-forged-draft.md).
+A session that lacks only a confirmation has every hop caught up, and so never says `replaying`. The audit's later logs point at the [uplink's estimate](thin-links.md).
+
+`strangers/draft_storms.rs` deals a session's route a restart or a one-way or two-way outage about every 0.75 s, on far links, with a late client and lost messages. On seeds 0 to 999, the longest time with neither a token nor a new fault was
+6.1 s with drafts and 7.3 s without. An earlier form of it had the same 25 longest waits in 300 seeds, with that bug and without.
+
+## What drafts cost
+
+*Before* is 9c49f2a1, and *after* is abdb6510.
+
+### On one machine
+
+The wrong guess was that a draft costs a row. No token waits for a guess, so a draft follows in a batch of its own. Between far peers that second pass is free. Where one machine does all of a trip, it takes a whole trip:
+a wrong draft loses that, and a single right one gains nothing. So a run of drafts is now sent only if it pays for its pass (`pay_for_their_pass`). Where no machine does over half of a trip, every run does.
+
+`scripts/measure-local-drafts.py --tokens 60` ran three swarms of SmolLM2-135M in turn, as dev builds on four cores that compilers also used. The noise is large: answers with no wrong row ranged from 0.78 to 1.5 times as fast.
+
+| | prompts, peers | times as fast: median (range) | ms a token | ms of CPU a token | rows a token |
+| --- | --- | --- | --- | --- | --- |
+| no drafts | tuning, once; 4 | | 34.3 | 30.5 | 1 |
+| lookup, before | | 1.01 (0.77 to 4.1) | 32.0 | 31.3 | 1.33 |
+| lookup, nearly as after | | 1.02 (0.64 to 3.1) | 31.8 | 27.4 | 1.06 |
+| no drafts | held out, three times; 12 | | 72.5 | 49.5 | 1 |
+| lookup, before | | 1.11 (0.69 to 2.4) | 64.6 | 51.1 | 1.33 |
+| **lookup, after** | | 1.02 (0.78 to 2.2) | 68.1 | 46.7 | 1.04 |
+
+**The rule saves rows and CPU, and has shown no gain in pace.** In the second run the old rule was faster, perhaps because two passes at once take more of a crowded machine from other programs. An earlier single run had the old rule at 0.95.
+A quiet machine, a larger model and several callers are not measured.
+
+### A drafter that always misses
+
+It had a quarter of a row computed for each token, for ever. Below a trust of 0.2 it was no longer asked, so its record faded until it was asked, and sent, again. Now it always makes one guess, which is not sent.
+
+| simulated: pace p50 / p99 in ms, and rows a token | no drafts | `guesser = "wrong"`, before | after |
+| --- | --- | --- | --- |
+| `lan`, seed 1 | 94.5 / 111 | 98.1 / 116, 1.27 | 95.2 / 111, 1.06 |
+| `lan`, 2 | 97.7 / 110 | 99.6 / 111, 1.27 | not run |
+| `cpus`, 1 | 1,256 / 1,665 | 1,274 / 1,633, 1.31 | 1,268 / 1,601, 1.15 |
+| `cpus`, 2 | not run | 1,239 / 1,551, 1.31 | not run |
+| `friends`, 1 | 243 / 312 | 249 / 308, 1.26 | 240 / 289, 1.07 |
+| `friends`, 2 | 238 / 274 | 242 / 278, 1.26 | 241 / 278, 1.07 |
+
+It has not been run in the main job.
+
+### The gate with drafts
+
+`shared-cores` was plainly worse. Its clients stopped drafting at 8 ms of lag, but began to do without standbys at 0.6 ms, so drafts took the standbys' CPU. A session that has standbys now sends none while its client waits for a core.
+That gives up most of the gain there. These seeds were used for tuning, and no others were run.
+
+| `shared-cores`: no drafts | seeds | broken | refused | `pace_p50`, ms | `pace_p99`, ms |
+| --- | --- | --- | --- | --- | --- |
+| at all | 1 to 5 | 0 | 0 | 358, 312, 350, 351, 336 | 575, 428, 438, 477, 536 |
+| over 8 ms of lag, as before | 1 to 5 | 0, 2, 7, 0, 1 | 0, 1, 0, 1, 1 | 287, 241, 249, 248, 267 | 625, 457, 805, 547, 713 |
+| over 3 ms | 3, 5 | 0, 1 | 0, 1 | 254, 294 | 612, 697 |
+| over 0.6 ms | 3, 5 | 0, 1 | 0 | 312, 324 | 477, 546 |
+| **while contended, in a session with standbys** | 1 to 5 | 0 | 0 | 315, 308, 312, 294, 311 | 635, 423, 588, 482, 673 |
+
+The same change stopped counting a client's own last draft as a busy uplink, which held a quick drafter's next guess back. Its gain was not measured alone.
+
+Below, *after* lacks one last edit, by which drafts that meet other sessions' steps pay less for their pass. So does the last row above. Four seeds of `real-links` scored the same with it.
+
+| `NAME:real`; `NAME:drafts` | build | seeds | broken | refused | `pace_p50` on seed 1, ms |
+| --- | --- | --- | --- | --- | --- |
+| `smoke` | before and after | 1 to 5 | 0; 0 | 0; 0 | 75; 65 |
+| `return` | before and after | 1 to 5 | 0; 0 | 0; 0 | none scored; 99 |
+| `real-links` | before and after | 1 to 5 | 0; 0 | 0; 0 | 359; 324 |
+| `friends` | before | 1 to 5 | 0; 0 | 0; 0 | 243; 159 |
+| `friends`, with drafts only | after | 1, 2 | 0 | 0 | 156 |
+| `lan` | before | 1 to 3; 1 to 5 | 0; 0 | 0; 0 | 94; 69 |
+| `lan` | after | 1 | 0; 0 | 0; 0 | 94; 69 |
+| `cpus` | after | 1 | 0; 0 | 0; 0 | 1,256; 725 |
+| `documents` | b8b3ca6f | 1 | 0; 0 | 0; 0 | 194; 146 |
+| `lossy` | b8b3ca6f | 1 | 0; 0 | 0; 0 | 176; 114 |
+| `agents`, with drafts only | b8b3ca6f | 1 | 1 | 0 | 72 |
+| `holes`, with drafts only | b8b3ca6f | 1 | 0 | 6 | 331 |
+
+Without drafts, on an earlier build, that seed of `agents` broke 2 and refused none, and that of `holes` broke 1 and refused 5. The sixth refusal is not traced. `partitions`, `liars` and `long-prompts` were not run.
+
 ## Not tried
 
-Trees; a drafter at the first hop; sampling a trip's tokens on the client in one read of the head. A verified session has at most four drafts, which is its window.
+Sending a lookup's drafts in their token's own message, which would spare the second pass; trees; a drafter at the first hop; sampling a trip's tokens on the client in one read of the head. A verified session has at most four drafts, which is its window.

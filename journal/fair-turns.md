@@ -35,6 +35,7 @@ So the window leaves out prompts that are 32 times as long as the next, which pe
 **On a machine with three times more work than cores, the test fails.** Bob alone then took 2.6 to 3.9 s, so he needed nearly all of the peer himself. With one prompt for each key, two runs failed, with answers in 12.6 to 32.5 s
 and at least two refusals. As shipped he took 9.1 to 20.9 s, and was never refused. On that machine an emulated peer (`hashed:8`, `--step-ms 4 --position-ms 0.55`) served him alone in 1.6 s.
 Beside Alice he took 3.3 to 4.9 s as shipped, and with no line 14.6 to 18.3 s, with two refusals.
+Two runs of a release build failed too, on cores that a test suite was using, each with at least five refusals. In the second, Bob alone took 10 to 14 s, so he asked for about three times what the peer could do.
 
 Not built: one client for each key, which would let peers do the sharing. It multiplies connections and surveys, and shares no KV cache fairly.
 

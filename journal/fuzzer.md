@@ -7,8 +7,11 @@ Nine of the 14 were not among the 37. Four of them are [mended](#a-second-round-
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
 At 1d520ab four of those 37 still failed, and ten of `0..10000`, where cd07f71 had 14. At 75f3700 it was three, and 21. At c586f49 it was three, and ten.
 4fe21244 also failed 4062 and 5758, which failed before [five fixes that have since been undone](audit.md#five-fixes-that-were-undone). Nine of those 13 are refusals in mid-prefill, two long waits, one a false `no_holder`, and one a newcomer that went first.
-With taps and copies, at 31e4ad4f, it is three, and 13, which [failing-seeds.txt](failing-seeds.txt) lists. Of the 13, six are refusals in mid-prefill, three [first tokens after a hole](bugs/a-hole-ends-a-long-prefill.md),
+With taps and copies, at 31e4ad4f, it was three, and 13. Of the 13, six were refusals in mid-prefill, three [first tokens after a hole](bugs/a-hole-ends-a-long-prefill.md),
 two long waits, and two false or late notices.
+
+[failing-seeds.txt](failing-seeds.txt) is of b8b3ca6f, where only those 16 and `0..2000` were run. Three of the 16 still fail, and one of the 2,000: two long waits and two needless refusals, not traced.
+Changes to the protocol since then have redrawn the storms.
 
 **On fresh seeds 75f3700 has fewer false notices than 8729bcd, but more failures in all,** because of [prompts that are refused in mid-prefill](bugs/admission-prefills-begun-in-vain.md).
 In none of these was a token wrong, and no session failed or stuck.

@@ -17,7 +17,7 @@ that they find each of them on 30e4102, starting from an empty corpus.
 
 Each run was one process on a heavily loaded machine, restarted after every failure: 160,000 to 220,000 inputs in 10 or 12 minutes.
 On the fixed code it then found nothing in 2.0 million inputs and 1.78 core-hours, of which the first 0.60 came before the last change
-of the edits' weights. That is short of the two core-hours that were asked for.
+of the edits' weights. The aim was two core-hours.
 After the last change to the wire, `scripts/fuzz` found nothing in a million inputs of `client` at 7f485e4, nor in a million of `peer` on an earlier commit. Both predate some fixes to the protocol.
 
 ## Why the old fuzzer missed them

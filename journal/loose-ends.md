@@ -1,5 +1,7 @@
 # Spans that carry on from their neighbours' loose ends
 
+> [shared-seams.md](shared-seams.md) has since changed the weights, and the liking for popular boundaries.
+
 **Problem.** With drafts a rig's uplink is what is scarce, so each of its hops should pass all of its blocks. On [the fixed grid](seams.md), spans of 10, 12 and 14 blocks seldom fit.
 Peers counted only neighbours of their own speed, so desktops did not fill in where rigs were lacking: in one run a region had no rig for the last three blocks. Uplinks did not count at all.
 

@@ -57,11 +57,45 @@ So one pass alone gained little, and with that fixed the ratio is 1.5, for 1,000
 
 ## Beside the baselines
 
-[BENCHMARKS.md](../docs/BENCHMARKS.md#a-researchers-jobs) has the latest run. An earlier one, on less busy cores, gave 14.1 s against 34.8 for the evaluation, 1.55 against 0.73 for hidden states, and 1.95 against 20.3 for `n=8`.
-A round of all 500 prompts did not end within the four minutes that it was given.
+The aim is at most 1.5 times the baseline, and [BENCHMARKS.md](../docs/BENCHMARKS.md#a-researchers-jobs) has the table. The timings that set the aim name neither the model's size nor transformers' floats.
+We take the 135M, and bfloat16, which is transformers' default for it and the harder baseline. Three tasks meet the aim. **Hidden states meet it in float32, and miss it in bfloat16.**
 
-**Hidden states miss the aim of 1.5 times.** The last block's alone took 1.5 to 1.7 s where all took 2.0 to 2.2, so even with free transfer the prefill would be over it. In a profile 64% of the samples are in the vector kernels,
-and 8% in `memmove`. transformers is faster in bfloat16 than in float32 on this CPU, while our sums must have the same bits everywhere. Not tried: a release build, and fewer copies between the peer's log and the NumPy array.
+Every run of them beside transformers, in seconds, as medians on two cores. A bare loop of multiply-adds did 20 to 44 billion a second on one of those cores, from minute to minute, so only a row's own figures compare:
+
+| build | rounds | ours | bfloat16 | ratio | float32 |
+| --- | --- | --- | --- | --- | --- |
+| development, on less busy cores | | 1.55 | 0.73 | 2.1 | |
+| development | 3 | 2.5 | 1.1 | 2.3 | |
+| release, beside a compiler on the same cores | 7 | 3.06 | 2.43 | 1.26 | |
+| release; then with the changes below, but for the last | 7 | 2.47; 2.12 | 1.30 | 1.91; 1.63 | 2.54 |
+| release; the same; then with all | 9 | 3.54; 2.83; 2.57 | 1.88 | 1.88; 1.51; 1.37 | 3.84 |
+| with all: the table's run | 11 | 3.09 | 1.98 | 1.56 | |
+| with all, on a full machine | 11 | 3.85 | 3.53 | 1.09 | |
+
+On the full machine an evaluation took 49 s against 589 in float32, which says more about the load than about either. conda-forge's `llama-server` had flattered us, with ratios of 0.12 for `n=8` and 0.21 for short prompts.
+
+**Where the time went.** Only 52% of the nodes' CPU was in products. The states are 35 MB, and each copy into fresh memory also pays for 8,600 page faults, mostly while the other core waits.
+Each change is smaller than the clock's noise, so its gain is its share of `perf`'s samples:
+
+| change | % of the nodes' CPU before | after |
+| --- | --- | --- |
+| a recording makes room for a job at a time, and doubles, where it grew by quarters | 8.2 | 3.2 |
+| the client hands its recording over, where it copied and compared it | 2.2 | none |
+| the gateway sends those very rows, where it built a file of them | 1.1 | none |
+| keys and values are narrowed 32 at a time | 2.5 | about 1 |
+| the test for 16 bits on the wire is SIMD | 0.7 | 0.3 |
+| a product's outputs go straight from the registers to their rows | 4.5 | not told apart from the product |
+
+The Python client now reads into its array. Receiving took 280 ms at best of five, and takes 77. A bare `readinto` took 51, within the noise, and was not kept.
+
+**Wrong guesses.**
+
+- That the products were slow. A copy of their loop in C, on weights from memory, ran at 89% of the bare loop. Tiles of 12 rows for 8 gained nothing, nor did fetching the next slab during all of this one.
+  Fetching the outputs' lines ahead gained 4% there, and was not tried in the kernel.
+- The first direct writes chose between a whole and a partial slab for each row. The compiler then put all sums on the stack, behind writes that missed the caches, and that wait was 10% of the product. The choice is now made once for a tile.
+
+**What is left.** Products are 60% of the nodes' CPU, attention 9%, and recording, hashing and sending the rows 17%. The last batch's rows and the answer travel with nothing beside them, for about an eighth of the time.
+Not tried: recording a batch while the next one computes, logs of 16 bits, and huge pages for large buffers.
 
 ## What was checked
 

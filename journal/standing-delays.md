@@ -40,6 +40,27 @@ The world of `tests/simulation/delays.rs` was not used for tuning. Its seeds 1 t
 
 Not built: keeping the peer a suspect until it answers in time, since a block's only holder would then be called a hole. Counting the first late answer would keep sessions from their old chains at every thaw and heal.
 
+## A peer that answers by fits and starts
+
+On the next 35 machines the hypervisor again took half of one, and two sessions waited 10.4 and 10.7 s. One went back to the same peer four times in 3 s: that machine's answers were late and prompt by turns, and each prompt one ended the delay.
+
+The simulator shows it if each `delay` event lasts 50 ms, and the next comes as soon as its queue has drained. The world is that of `delays.rs`, with 8 sessions, prompts of 800 and sound uplinks of 100 Mbit/s.
+Ten seeds had delays of 0.2 to 1.5 s, and ten of up to 2.5 s. All were used for choosing.
+
+| | runs with a wait over 10 s, of 20 | longest, s | mean of sessions' longest, s |
+| --- | --- | --- | --- |
+| before | 4 | 16.9 | 2.56 |
+| A: a hop that is silent again is blamed for the time since it came back | 2 | 14.0 | 2.35 |
+| B: an answer is also late if others answered the same poll. Polls are a second apart, so shorter delays never counted | 4 | 15.5 | 2.54 |
+| **A and B** | **0** | **9.5** | 2.24 |
+| B, and C: a delay stays charged until the next token | 1 | 10.5 | 2.20 |
+| A, B and C | 1 | 11.3 | 2.19 |
+
+A as tried charged an honest hop for time that a liar had cost, and one of 10,000 worlds in `random_worlds.rs` then had a wait over 10 s. With the blame bounded by the hop's own last silence, none had. That form was not run in the worlds above.
+
+**None of these is kept, and the case is open.** [On machines](three-times.md#later-runs) a build with B and the unbounded A broke 191 promises, where an earlier one broke 1, so a413855b took both out: under general overload, more blame means more replays.
+But 62963f06, with B and the bounded A, then broke none on the same machines and seed. Each is one run, and the builds differ in other ways too.
+
 ## What is left
 
 It takes two late answers to know, so twice the delay. Where a whole chain and its standbys are behind one queue, the standbys are found out only in their turn. That is the 9.2 s.

@@ -21,7 +21,7 @@ Four times a second the driver asks Linux what each connection that is in use ha
 | what the reports show | the estimate |
 | --- | --- |
 | for a second, every machine's packets queue for over 60 ms, on at least two, and the link is given more than it carries | falls to nine tenths of the most that was carried. Bulk pauses until the queue has gone |
-| the link is full, and some machine's packets meet no queue | rises by a fifth in 10 s, and tenfold in 22 |
+| the link is full, and some machine's packets meet no queue | rises by a fifth in 10 s near a rate at which it has jammed twice, and [otherwise tenfold in about 2 s](bugs/peer-a-delay-passes-for-a-thin-uplink.md) |
 | nothing | doubles in five minutes |
 
 When a jam begins the peer pings the two peers that it watches anyway. So readers that are slow, however many, cannot lower the estimate: those two answer promptly.

@@ -9,6 +9,7 @@ from asyncio import sleep
 
 from judge.limits import REFUSALS
 from network import ROUTER
+from world import World
 
 from .common import world
 
@@ -90,12 +91,19 @@ async def withstand(w, attack, nodes, harm="restart", seconds=30):
     arguments = [attack, seconds, w.seed, w.ips[host], *(w.ips[node.host] for node in nodes)]
     command = [*w.network.prefix(host), sys.executable, "-B", INTRUDER, *map(str, arguments)]
     w.faults.append([w.now(), attack, [host], seconds])
+    malformed = malformed_frames(w)
     process = await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE)
     await sleep(seconds / 2)
     if harm:
         await w.harm(harm, w.busiest(), 8)
     tally = json.loads((await process.communicate())[0])
     assert tally.get("sent"), f"`{attack}` reached nobody"
+    assert attack == "garble" or malformed_frames(w) == malformed, f"the frames of `{attack}` are out of date"
     w.intruders.append({"attack": attack, **tally})
     await sleep(5)
     return tally
+
+
+def malformed_frames(w: World) -> int:
+    """How many the nodes have warned of. An attack that they cannot read would be withstood for nothing."""
+    return sum(pathlib.Path(node.log).read_bytes().count(b"a malformed frame") for node in w.nodes)

@@ -2,13 +2,15 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 32
+## Open: 34
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
+- [After a loss between two turns, a follow-up may get no use of its copies](admission-a-loss-between-two-turns.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
+- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
@@ -37,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 334
+## Fixed: 336
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -103,6 +105,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows that a cut had lost were not sent again while all answers were stale](client-lost-rows-behind-stale-answers.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
+- [Clients' own replays flooded a peer's downlink](client-replays-flood-a-downlink.md)
 - [The Python client returned something other than what was asked](client-requests-not-obeyed.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
@@ -327,6 +330,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
 - [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
+- [A passing delay was taken for a thin uplink](peer-a-delay-passes-for-a-thin-uplink.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import http.client
-import io
 import json
 import os
 import urllib.error
 import urllib.request
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import cached_property
 from typing import Any, Literal, Union, overload
 
@@ -146,7 +146,7 @@ class Client:
         at_once = max(1, STATE_BYTES_AT_ONCE // max(1, 4 * len(tokens) * self.model["width"]))
         for first in range(0, len(rising), at_once):
             body = {"prompt": tokens, "blocks": rising[first : first + at_once], **options}
-            parts.append(np.load(io.BytesIO(self._send("/v1/hidden_states", body))))
+            parts.append(self._array("/v1/hidden_states", body))
         states: Array = parts[0] if len(parts) == 1 else np.concatenate(parts)
         if named != rising:
             states = states[np.searchsorted(rising, named)]
@@ -179,6 +179,18 @@ class Client:
         return json.loads(self._send(path, fields or None))
 
     def _send(self, path: str, body: Options | None) -> bytes:
+        with self._open(path, body) as response:
+            return response.read()
+
+    def _array(self, path: str, body: Options) -> Array:
+        with self._open(path, body) as response:
+            try:
+                return np.lib.format.read_array(response)
+            except ValueError:
+                raise http.client.IncompleteRead(b"") from None
+
+    @contextmanager
+    def _open(self, path: str, body: Options | None) -> Iterator[http.client.HTTPResponse]:
         if body and path.startswith("/v1/"):
             body = verifying.with_default(body)
         headers = {"Content-Type": "application/json"}
@@ -189,7 +201,7 @@ class Client:
             with urllib.request.urlopen(request) as response:
                 refuse_ignored(response.headers.get("Ignored-Fields", ""))
                 verifying.warn_of(response.headers.get("Unverified-Blocks", ""))
-                return bytes(response.read())
+                yield response
         except urllib.error.HTTPError as refusal:
             if refusal.headers.get_content_type() != "application/json":
                 raise

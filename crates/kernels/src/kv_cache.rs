@@ -4,6 +4,7 @@ use crate::line::{LANES, Line};
 use crate::pool::Lines;
 use crate::{MOST_ATTENDED, Precision, ReadAhead};
 use half::f16;
+use half::slice::HalfFloatSliceExt;
 use std::ops::Range;
 
 /// Vectors of positions to a page: enough independent sums to keep a core busy.
@@ -90,13 +91,18 @@ impl KvCache {
         if slot == 0 {
             self.pages.push(Lines::from_fn(shape.dimensions() * strip_lines, |_| Line::default()));
         }
-        let strips = self.pages[page].make_mut().chunks_exact_mut(strip_lines);
-        for (strip, &float) in strips.zip(key.iter().chain(value)) {
-            match shape.precision {
-                Precision::Full => strip[slot / LANES].0[slot % LANES] = bounded(float),
-                Precision::Half => {
-                    let half = f16::from_f32(bounded(float).clamp(f16::MIN.to_f32(), f16::MAX.to_f32()));
-                    strip[slot / (2 * LANES)].halves_mut()[slot % (2 * LANES)] = half.to_bits();
+        let mut strips = self.pages[page].make_mut().chunks_exact_mut(strip_lines);
+        match shape.precision {
+            Precision::Full => {
+                for (strip, &float) in strips.zip(key.iter().chain(value)) {
+                    strip[slot / LANES].0[slot % LANES] = bounded(float);
+                }
+            }
+            Precision::Half => {
+                for floats in key.chunks(2 * LANES).chain(value.chunks(2 * LANES)) {
+                    for (half, strip) in narrow(floats)[..floats.len()].iter().zip(&mut strips) {
+                        strip[slot / (2 * LANES)].halves_mut()[slot % (2 * LANES)] = half.to_bits();
+                    }
                 }
             }
         }
@@ -131,6 +137,17 @@ impl KvCache {
         self.positions = self.positions.min(positions);
         self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS));
     }
+}
+
+/// Up to a line of half floats. Converting them one by one would take a call for each.
+fn narrow(floats: &[f32]) -> [f16; 2 * LANES] {
+    const LARGEST: f32 = Precision::Half.largest_cached();
+    let (mut clamped, mut halves) = ([0.0; 2 * LANES], [f16::ZERO; 2 * LANES]);
+    for (clamped, &float) in clamped.iter_mut().zip(floats) {
+        *clamped = bounded(float).clamp(-LARGEST, LARGEST);
+    }
+    halves.convert_from_f32_slice(&clamped);
+    halves
 }
 
 /// Attention takes in only numbers whose products cannot overflow, so it never makes a NaN. CPUs disagree

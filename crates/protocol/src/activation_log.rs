@@ -297,6 +297,16 @@ impl ActivationLog {
         self.values.extend_from_slice(row);
     }
 
+    /// Makes room for `count` more rows at once. If the log must move for that, it also makes room for as many of the `later` ones as
+    /// [`trim`](Self::trim) would leave it.
+    pub fn reserve(&mut self, count: usize, later: usize) {
+        if self.marks.len() + count > self.marks.capacity() {
+            let rows = count + later.min(self.marks.len() + count);
+            self.marks.reserve_exact(rows);
+            self.values.reserve_exact(rows * self.width);
+        }
+    }
+
     /// The running hash of all rows before `position`.
     fn hash_before(&self, position: u32) -> u64 {
         match position.checked_sub(self.first) {

@@ -21,7 +21,10 @@ fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Erro
 }
 
 pub fn serialize<S: Serializer>(floats: &[f32], serializer: S) -> Result<S::Ok, S::Error> {
-    if !floats.iter().all(|&float| ShortFloat::exactly(float).is_some()) {
+    // Within a run it does not stop early, so that it compiles to SIMD.
+    let are_short =
+        |run: &[f32]| run.iter().fold(true, |all, &float| all & ShortFloat::exactly(float).is_some());
+    if !floats.chunks(64).all(are_short) {
         return Encoded::Full(floats.into()).serialize(serializer);
     }
     let shorts = Vec::from_iter(floats.iter().map(|&float| ShortFloat::nearest(float).0.to_le_bytes()));

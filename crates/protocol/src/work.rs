@@ -391,6 +391,8 @@ impl Worker {
         for (job, _) in &mut moving {
             job.interventions.apply(self.model.info(), job.reached - 1, job.start, &mut job.values);
             if job.tap == Some(job.reached) || job.recorded.contains(&job.reached) {
+                job.tapped
+                    .reserve_exact((job.recorded.len() * job.values.len()).saturating_sub(job.tapped.len()));
                 job.tapped.extend_from_slice(&job.values);
             }
         }

@@ -7,7 +7,6 @@ use relay_protocol::Request;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::hidden_states::little_endian;
 use super::{Answer, Fields, order};
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
@@ -77,7 +76,9 @@ pub async fn answer(
     let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
     let encode = |embedding: Vec<f32>| match encoding {
         Encoding::Float => embedding.into(),
-        Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
+        Encoding::Base64 => {
+            BASE64_STANDARD.encode(Vec::from_iter(embedding.iter().flat_map(|it| it.to_le_bytes()))).into()
+        }
     };
     let mut answer = write(embeddings.into_iter().map(encode).collect(), tokens);
     answer["model"] = model.info().name.as_str().into();

@@ -1,18 +1,23 @@
 //! `/v1/hidden_states`: some blocks' outputs for every position of a prompt, as a NumPy `.npy` file.
 //!
-//! A long prompt gives hundreds of megabytes, so the body is binary.
+//! A long prompt gives hundreds of megabytes, so the body is binary, and is sent from the memory in which the rows were gathered.
 
-use axum::response::Response;
-use futures::StreamExt;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
 use relay_model::{Model, NotFinite};
 use relay_protocol::{Floats, Request};
 
 use super::order::{self, Prompt};
-use super::{Answer, Fields};
+use super::{Charge, Fields};
 use crate::error::ApiError;
 use crate::session::{Caller, Step};
 
-/// The answer is encoded in pieces of this size, which spares two more copies of it.
+/// The final norm is applied to so many at a time, which spares a copy of them all.
 const POSITIONS_AT_ONCE: usize = 64;
 /// The only fields that may go unread. An array does not say what it holds, so a misnamed choice of block would never be noticed.
 const HARMLESS: [&str; 6] = ["user", "metadata", "seed", "temperature", "top_k", "top_p"];
@@ -39,13 +44,10 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
 
     caller.charge_taps(prompt.len() * blocks.len(), 1, verify)?;
     shape.extend([prompt.len(), width]);
-    let mut file = npy_header(&shape);
-    let (header_bytes, block_bytes) = (file.len(), prompt.len() * width * size_of::<f32>());
-    file.reserve_exact(blocks.len() * block_bytes);
-    let written = |file: &[u8]| (file.len() - header_bytes) / block_bytes;
+    let mut gathered = Vec::new();
     // Peers with little memory give fewer blocks in each pass.
     let mut at_once = blocks.len();
-    while let Some([earlier @ .., last]) = blocks[written(&file)..].chunks(at_once).next() {
+    while let Some([earlier @ .., last]) = blocks[gathered.len()..].chunks(at_once).next() {
         let request = Request {
             earlier_taps: earlier.iter().map(|block| block + 1).collect(),
             interventions: interventions.clone(),
@@ -56,8 +58,10 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
             match step {
                 Ok(Step::Output(activations)) => {
                     // transformers applies the final norm to the last of its hidden states, and to no other.
-                    let final_norm = final_norm.unwrap_or(blocks[written(&file)] == last_block);
-                    file = append(&caller, file, activations, final_norm).await?;
+                    let final_norm = final_norm.unwrap_or(blocks[gathered.len()] == last_block);
+                    let values =
+                        caller.compute(move |model| finish(model, activations, final_norm)).await??;
+                    gathered.push(States { values, _charge: caller.charge.clone() });
                 }
                 Ok(Step::Notice(_)) => {}
                 Err(error) if error.most_positions.is_some() && at_once > 1 => at_once = at_once.div_ceil(2),
@@ -65,7 +69,27 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
             }
         }
     }
-    Ok(ignored.tell(Answer::of_kind("application/octet-stream", file, caller.charge)))
+    let mut pieces = vec![Bytes::from(npy_header(&shape))];
+    pieces.extend(gathered.into_iter().map(Bytes::from_owner));
+    let length: usize = pieces.iter().map(Bytes::len).sum();
+    caller.charge.settle(length);
+    let body = Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>));
+    Ok(ignored.tell(
+        ([(CONTENT_TYPE, "application/octet-stream")], [(CONTENT_LENGTH, length)], body).into_response(),
+    ))
+}
+
+/// One block's part of an answer, which stays charged until the caller has read all parts.
+struct States {
+    values: Floats,
+    _charge: Arc<Charge>,
+}
+
+impl AsRef<[u8]> for States {
+    fn as_ref(&self) -> &[u8] {
+        const { assert!(cfg!(target_endian = "little"), "the header says so") };
+        bytemuck::cast_slice(&self.values)
+    }
 }
 
 /// The blocks that a request names, and the array's dimension for them, if they were a list.
@@ -82,27 +106,13 @@ fn read_blocks(fields: &mut Fields, last: u16) -> Result<(Vec<u16>, Vec<usize>),
     }
 }
 
-async fn append(
-    caller: &Caller,
-    mut file: Vec<u8>,
-    activations: Floats,
-    final_norm: bool,
-) -> Result<Vec<u8>, ApiError> {
-    let encode = move |model: &Model| {
-        for states in activations.chunks(POSITIONS_AT_ONCE * model.info().width) {
-            let states = if final_norm { model.final_norm(states) } else { states.to_vec() };
-            NotFinite::check(&states)?;
-            file.extend(little_endian(&states));
+fn finish(model: &Model, mut activations: Floats, final_norm: bool) -> Result<Floats, NotFinite> {
+    if final_norm {
+        for states in activations.chunks_mut(POSITIONS_AT_ONCE * model.info().width) {
+            states.copy_from_slice(&model.final_norm(states));
         }
-        Ok::<_, NotFinite>(file)
-    };
-    // For a moment they are held twice.
-    let _turn = caller.app.lanes.long_answers.acquire().await;
-    Ok(caller.compute(encode).await??)
-}
-
-pub fn little_endian(values: &[f32]) -> Vec<u8> {
-    values.iter().flat_map(|value| value.to_le_bytes()).collect()
+    }
+    NotFinite::check(&activations).map(|()| activations)
 }
 
 /// Version 1.0 of the format: a magic string, the length of the description, and the description padded with spaces.

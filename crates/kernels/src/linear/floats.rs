@@ -1,6 +1,6 @@
 //! Weights that are floats, times inputs as they are.
 
-use super::{Format, PANELS, Panels, fetch_ahead, most_rows};
+use super::{Format, PANELS, Panels, SLAB, fetch_ahead, most_rows, write};
 use crate::Kernels;
 use crate::line::{LANES, Line};
 use fearless_simd::{dispatch, f32x16, prelude::*};
@@ -40,44 +40,50 @@ pub fn row(kernels: Kernels, format: Format, lines: &[Line], output: usize, weig
     })
 }
 
-/// Writes the slab's products with `inputs[rows][depth]` to `sums[rows]`.
-pub fn multiply(kernels: Kernels, format: Format, lines: &[Line], inputs: &[f32], sums: &mut [Panels]) {
+/// Writes the slab's products with `inputs[rows][depth]` to `columns[rows][outputs]`.
+pub fn multiply(
+    kernels: Kernels,
+    format: Format,
+    lines: &[Line],
+    inputs: &[f32],
+    columns: &mut [&mut [f32]],
+) {
     let multiply = match format {
         Format::F32 => multiply_as::<{ Format::F32 as usize }>,
         Format::F16 => multiply_as::<{ Format::F16 as usize }>,
         _ => multiply_as::<{ Format::BF16 as usize }>,
     };
-    multiply(kernels, lines, inputs, sums);
+    multiply(kernels, lines, inputs, columns);
 }
 
 fn multiply_as<const FORMAT: usize>(
     kernels: Kernels,
     lines: &[Line],
     mut inputs: &[f32],
-    mut sums: &mut [Panels],
+    mut columns: &mut [&mut [f32]],
 ) {
     dispatch!(kernels.0, simd => {
-        multiply_rows::<_, FORMAT, 8>(simd, lines, &mut inputs, &mut sums);
-        multiply_rows::<_, FORMAT, 4>(simd, lines, &mut inputs, &mut sums);
-        multiply_rows::<_, FORMAT, 2>(simd, lines, &mut inputs, &mut sums);
-        multiply_rows::<_, FORMAT, 1>(simd, lines, &mut inputs, &mut sums);
+        multiply_rows::<_, FORMAT, 8>(simd, lines, &mut inputs, &mut columns);
+        multiply_rows::<_, FORMAT, 4>(simd, lines, &mut inputs, &mut columns);
+        multiply_rows::<_, FORMAT, 2>(simd, lines, &mut inputs, &mut columns);
+        multiply_rows::<_, FORMAT, 1>(simd, lines, &mut inputs, &mut columns);
     })
 }
 
-/// Takes `ROWS` rows at a time off the front of `inputs` and `sums`, while there are so many.
+/// Takes `ROWS` rows at a time off the front of `inputs` and `columns`, while there are so many.
 #[inline(always)]
 fn multiply_rows<S: Simd, const FORMAT: usize, const ROWS: usize>(
     simd: S,
     lines: &[Line],
     inputs: &mut &[f32],
-    sums: &mut &mut [Panels],
+    columns: &mut &mut [&mut [f32]],
 ) {
     if const { ROWS > most_rows::<S>() } {
         return;
     }
     let format = const { Format::ALL[FORMAT] };
     let depth = lines.len() / input_lines(format);
-    while let Some(stored) = sums.split_off_mut(..ROWS) {
+    while let Some(columns) = columns.split_off_mut(..ROWS) {
         let rows: [&[f32]; ROWS] = std::array::from_fn(|row| &inputs[row * depth..][..depth]);
         *inputs = &inputs[ROWS * depth..];
         let mut sums = [[f32x16::splat(simd, 0.0); PANELS]; ROWS];
@@ -90,8 +96,19 @@ fn multiply_rows<S: Simd, const FORMAT: usize, const ROWS: usize>(
                 }
             }
         }
-        for (stored, &sum) in stored.as_flattened_mut().iter_mut().zip(sums.as_flattened()) {
-            stored.store(sum);
+        if columns[0].len() == SLAB {
+            // These writes miss the caches. Straight from the registers they are few enough to wait beside the next rows' arithmetic.
+            for (column, sums) in columns.iter_mut().zip(&sums) {
+                for (outputs, sum) in column[..SLAB].as_chunks_mut().0.iter_mut().zip(sums) {
+                    sum.store_array(outputs);
+                }
+            }
+        } else {
+            let mut stored = [Panels::default(); ROWS];
+            for (stored, &sum) in stored.as_flattened_mut().iter_mut().zip(sums.as_flattened()) {
+                stored.store(sum);
+            }
+            write(&stored, columns);
         }
     }
 }

@@ -23,7 +23,7 @@ use arena::Words;
 use fearless_simd::prelude::*;
 use groups::{GROUP, SUPERBLOCK};
 use layout::Layout;
-use panels::{PANELS, Panels, SLAB, fetch_ahead};
+use panels::{PANELS, Panels, SLAB, fetch_ahead, write};
 use quantised::QuantisedSlab;
 use rayon::prelude::*;
 use std::cell::RefCell;
@@ -216,18 +216,18 @@ impl Kernels {
         share_out(&mut tasks, size_of_val(slabs[0].words) * rows, |_, tasks| {
             SCRATCH.with_borrow_mut(|(tile, sums)| {
                 for (slab, columns) in tasks {
+                    let Some(slab) = QuantisedSlab::new(slab.format, slab.words, depth) else {
+                        floats::multiply(self, slab.format, slab.words.as_flattened(), inputs, columns);
+                        continue;
+                    };
                     sums.clear();
                     sums.resize(rows, Panels::default());
-                    match QuantisedSlab::new(slab.format, slab.words, depth) {
-                        Some(slab) if rows == 1 && !slab.format.has_codebook() => {
-                            single::multiply(self, slab, tile, (&rounded, &digits), &mut sums[0])
-                        }
-                        Some(slab) => slab.multiply(self, tile, &rounded, sums),
-                        None => floats::multiply(self, slab.format, slab.words.as_flattened(), inputs, sums),
+                    if rows == 1 && !slab.format.has_codebook() {
+                        single::multiply(self, slab, tile, (&rounded, &digits), &mut sums[0]);
+                    } else {
+                        slab.multiply(self, tile, &rounded, sums);
                     }
-                    for (column, sums) in columns.iter_mut().zip(&*sums) {
-                        column.copy_from_slice(&sums.map(|line| line.0).as_flattened()[..slab.outputs]);
-                    }
+                    write(sums, columns);
                 }
             });
         });

@@ -14,6 +14,16 @@ const BYTES_AHEAD: [usize; 2] = [8192, 1024];
 /// A word or a float for each output of a slab.
 pub type Panels = [Line; PANELS];
 
+/// Copies each row's `sums` to its column, which is narrower than a slab only at a tensor's end.
+pub fn write(sums: &[Panels], columns: &mut [&mut [f32]]) {
+    for ([low, high], column) in sums.iter().zip(columns) {
+        match column.as_chunks_mut().0 {
+            [first, second] => (*first, *second) = (low.0, high.0),
+            _ => column.copy_from_slice(&[low.0, high.0].as_flattened()[..column.len()]),
+        }
+    }
+}
+
 /// Starts to fetch the weights that will be needed some time after these.
 #[inline(always)]
 pub fn fetch_ahead<S: Simd, T>(simd: S, weights: &[T]) {

@@ -11,6 +11,8 @@ use relay_lab::sim::{Options, Simulation};
 
 use crate::SMOKE;
 
+const DUE_AFTER: Ms = 4_500;
+
 /// `smoke.toml` without its faults, in which work and sending take `slowdown` times as long, and so does the run.
 fn healthy_world(seed: u64, slowdown: f64) -> Scenario {
     let mut world = Scenario::parse(SMOKE, &["events=[]".into(), format!("seed={seed}")]).unwrap();
@@ -44,30 +46,35 @@ fn large_world(seed: u64, slowdown: f64) -> Scenario {
 
 /// Whether `notice` says that a token is slow, no sooner than it must to be within the promised 5 s.
 fn is_owed(session: &Session, notice: &Notice) -> bool {
-    const DUE_AFTER: Ms = 4_500;
     let last_token = session.tokens.iter().rfind(|token| token.ms < notice.ms);
     notice.reason() == Some(Reason::Capacity)
         && last_token.is_some_and(|token| notice.ms - token.ms >= DUE_AFTER)
 }
 
+/// Whether any token has come before a notice was due. That depends on where the peers have settled.
+fn has_a_quick_token(session: &Session) -> bool {
+    session.tokens.windows(2).any(|pair| pair[1].ms - pair[0].ms < DUE_AFTER)
+}
+
 fn sees_no_stall_refusal_or_repair(world: fn(u64, f64) -> Scenario, slowdown: f64) {
-    sees_no_refusal_and_no_stall_but(|_, _| false, world, slowdown);
+    sees_no_refusal_and_no_stall_but(|_| false, world, slowdown);
 }
 
 /// A repair counts even if it is too short for a notice. A move to a better chain is none, and is allowed.
 fn sees_no_refusal_and_no_stall_but(
-    is_allowed: fn(&Session, &Notice) -> bool,
+    owes_notices: fn(&[Session]) -> bool,
     world: fn(u64, f64) -> Scenario,
     slowdown: f64,
 ) {
     for seed in 1..=3 {
         let world = world(seed, slowdown);
         let history = Simulation::new(&world, &Options::default()).unwrap().finish();
+        let owes_notices = owes_notices(&history.sessions);
         for session in &history.sessions {
             let stall = session
                 .notices
                 .iter()
-                .find(|notice| notice.reason().is_some() && !is_allowed(session, notice));
+                .find(|notice| notice.reason().is_some() && !(owes_notices && is_owed(session, notice)));
             assert_eq!((stall, &session.error), (None, &None), "{} of seed {seed}", session.id);
             assert_eq!(
                 session.spent.map_or(0.0, |it| it.repair_ms),
@@ -97,12 +104,17 @@ fn nor_does_it_with_compute_and_links_a_hundred_times_slower() {
 
 #[test]
 fn where_tokens_then_take_about_five_seconds_it_sees_only_the_notices_that_are_promised() {
-    sees_no_refusal_and_no_stall_but(is_owed, healthy_world, 100.0);
+    sees_no_refusal_and_no_stall_but(|_| true, healthy_world, 100.0);
 }
 
 #[test]
 fn nor_with_round_trips_a_hundred_times_longer_as_well() {
-    sees_no_stall_refusal_or_repair(distant_world, 100.0);
+    sees_no_refusal_and_no_stall_but(|all| all.iter().any(has_a_quick_token), distant_world, 100.0);
+}
+
+#[test]
+fn nor_any_notice_where_they_are_so_long_that_no_chain_could_be_in_time() {
+    sees_no_stall_refusal_or_repair(distant_world, 110.0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
+use super::coverage::{Coverage, blocks_with_fewer, weight};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
@@ -68,9 +68,9 @@ impl<'a> Situation<'a> {
         let is_better =
             |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
         // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
-        let rivalry = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
-            weight if all.has_seams() => likeness(weight),
-            _ => 1.0,
+        let rivalry = |other: &&Advert| match all.has_seams() {
+            true => weight(self.me, other, target, self.position_bytes),
+            false => 1.0,
         };
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
         let rivals = rivals.map(rivalry).sum::<f32>().round() as usize;
@@ -146,7 +146,7 @@ impl<'a> Situation<'a> {
 
     fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
         let gain = if self.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-        coverage.is_better_by(gain, target, self.me.span)
+        coverage.worth(target) > gain * coverage.worth(self.me.span)
     }
 
     fn slide(&self, intents: Intents) -> Option<Span> {

@@ -1,8 +1,8 @@
 //! What one more holder of a span would be worth to the swarm.
 //!
-//! A block is worth more the fewer holders it has, and holders are counted twice: all of them, and by what they add to
-//! the chains near the peer that chooses (see [`weight`]). So each region's fast peers come to hold whole chains, and its
-//! slow ones fill in. Between spans of about equal worth, the one that lines up with its neighbours wins.
+//! A block is worth more the fewer holders it has, and holders are counted twice: all of them, and those that belong in
+//! the same chains as the peer that chooses (see [`weight`]). So in each region the peers of each speed come to hold whole
+//! chains. Between spans of about equal worth, the one that lines up with its neighbours wins.
 
 use std::cmp::Reverse;
 
@@ -31,16 +31,12 @@ const STEP: f32 = 1.12;
 const HOLDERS_FOR_SEAMS: f32 = 5.0;
 /// Peers are compared by their time for a batch of this many rows, which is a busy one's.
 const BATCH_ROWS: f32 = 32.0;
-/// No peer counts for more than this many like the one that chooses, since its blocks must be able to lose it.
-const MOST_WEIGHT: f32 = 3.0;
 
 /// How well the other peers hold each block.
 pub(super) struct Coverage {
     holders: Vec<u16>,
     /// The same, with each holder counted by its [`weight`].
     nearby: Vec<f32>,
-    /// The same, with a faster holder counted as little as a slower one.
-    alike: Vec<f32>,
     /// Further worth, as for a block that is short of KV cache.
     need: Vec<f32>,
     seams: Option<Seams>,
@@ -48,7 +44,7 @@ pub(super) struct Coverage {
     thinnest: Option<u16>,
 }
 
-/// How many peers like `me` the `other` is worth to the chains near `me`. Sessions crowd to the faster of two peers, so
+/// How far the `other` is near `me` and equally fast, from 0 to 1. Sessions crowd to the faster of two peers, so
 /// speed counts squared. A full peer counts for less, so that new peers go where the demand is.
 pub(super) fn weight(me: &Advert, other: &Advert, span: Span, position_bytes: u32) -> f32 {
     let Some((mine, its)) = me.coordinates.zip(other.coordinates) else { return 0.0 };
@@ -60,12 +56,8 @@ pub(super) fn weight(me: &Advert, other: &Advert, span: Span, position_bytes: u3
             + 1e-3
     };
     let fill = if other.load.sessions == 0 { 0.0 } else { other.fill() };
-    nearness * (batch_ms(me) / batch_ms(other)).powi(2).min(MOST_WEIGHT) * (1.0 - fill / 4.0)
-}
-
-/// How far a peer of this [`weight`] is near and equally fast, from 0 to 1.
-pub(super) fn likeness(weight: f32) -> f32 {
-    weight.min(weight.recip())
+    let ratio = (batch_ms(me) / batch_ms(other)).powi(2);
+    nearness * ratio.min(ratio.recip()) * (1.0 - fill / 4.0)
 }
 
 /// The runs of blocks in `within` that fewer than `enough` of `spans` hold. It stops reading `spans` once there are none.
@@ -99,15 +91,13 @@ impl Coverage {
         let lens = || peers.iter().map(|(span, _)| span.len()).filter(|&len| len > 0);
         let has_seams = held >= HOLDERS_FOR_SEAMS * f32::from(blocks) && lens().min() != lens().max();
         let (mut holders, mut nearby) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
-        let mut alike = nearby.clone();
         for &(span, weight) in &peers {
             holders[span.indices()].iter_mut().for_each(|count| *count += 1);
             nearby[span.indices()].iter_mut().for_each(|sum| *sum += weight);
-            alike[span.indices()].iter_mut().for_each(|sum| *sum += likeness(weight));
         }
         // A block that lacks a holder or a standby goes before any seam.
         let seams = (has_seams && holders.iter().all(|&count| count > 1)).then(|| Seams::new(blocks, &peers));
-        Coverage { holders, nearby, alike, need: vec![0.0; blocks.into()], seams, thinnest: None }
+        Coverage { holders, nearby, need: vec![0.0; blocks.into()], seams, thinnest: None }
     }
 
     /// Adds what more cache would be worth in each block.
@@ -137,15 +127,6 @@ impl Coverage {
     /// The same to a peer that has yet to load anything, and so can meet its neighbours at no cost.
     pub fn worth_to_newcomer(&self, span: Span) -> f32 {
         self.worth(span) * self.seams.as_ref().map_or(1.0, |seams| seams.fit(span))
-    }
-
-    /// Whether `target` is worth `gain` times as much as `own`, and would be if only the peer's like counted. Otherwise
-    /// each fast peer that came or went would set many slow ones moving.
-    pub fn is_better_by(&self, gain: f32, target: Span, own: Span) -> bool {
-        [&self.nearby, &self.alike].into_iter().all(|near| {
-            let worth = |span: Span| span.blocks().map(|block| self.worth_among(near, block)).sum::<f32>();
-            worth(target) > gain * worth(own)
-        })
     }
 
     /// The span of `len` blocks that is worth most. Ties fall at random, so that peers who choose at the
@@ -192,16 +173,12 @@ impl Coverage {
     }
 
     fn worth_of(&self, block: u16) -> f32 {
-        self.worth_among(&self.nearby, block)
-    }
-
-    fn worth_among(&self, near: &[f32], block: u16) -> f32 {
         match self.holders[usize::from(block)] {
             0 => HOLE_WORTH,
             count => {
                 f32::from(count).powi(-2) * (ENOUGH_HOLDERS / f32::from(count)).min(1.0).powi(2)
                     + self.need[usize::from(block)]
-                    + REGIONAL_WORTH * (near[usize::from(block)] + 0.5).powi(-2)
+                    + REGIONAL_WORTH * (self.nearby[usize::from(block)] + 0.5).powi(-2)
             }
         }
     }
@@ -242,7 +219,8 @@ mod tests {
         let slow = Advert::idle(2, me.span, 20.0);
         let weight = |me, other| weight(me, other, Span::new(0, 8), 16384);
         assert!([&far, &thin, &slow].into_iter().all(|other| weight(&me, other) < 0.05));
-        assert_eq!([weight(&me, &me), weight(&thin, &me)], [1.0, MOST_WEIGHT]);
+        assert_eq!(weight(&me, &me), 1.0);
+        assert!(weight(&thin, &me) < 0.05, "nor one that is much faster");
     }
 
     #[test]

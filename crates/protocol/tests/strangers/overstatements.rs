@@ -73,7 +73,8 @@ fn a_session_leaves_a_standby_that_answers_only_pings_once_it_is_called_on() {
 #[test]
 #[should_panic(expected = "it waited for")]
 fn so_it_does_within_ten_seconds_though_the_standby_never_contradicts_itself() {
-    for (rows, later) in [(0, Some(0)), (400, Some(400)), (400, None)] {
-        is_in_time(fail_over_to_a_standby_that_claimed(rows, later));
-    }
+    let claims = [(0, Some(0)), (400, Some(400)), (400, None)];
+    let waits = claims.map(|(rows, later)| fail_over_to_a_standby_that_claimed(rows, later));
+    assert!(waits.iter().all(|wait| wait.as_secs() < 15), "worse than is known: {waits:?}");
+    waits.into_iter().for_each(is_in_time);
 }

@@ -34,6 +34,16 @@ fn a_large_model_s_session_resumes_in_time_on_a_cold_holder() {
     runs(include_str!("worlds/large-model.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
+// Known issue: journal/bugs/client-a-spoilt-standby-costs-two-replays.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_standby_that_once_computed_wrongly_costs_no_second_replay() {
+    let world = include_str!("worlds/spoilt-standby.toml");
+    let honest = Vec::from_iter(world.lines().filter(|line| !line.contains(r#""lie""#))).join("\n");
+    runs(&honest).take(2).for_each(|run| run.must_not(Breach::LongWait, "one replay alone is too long"));
+    runs(world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
 // Known issue: journal/bugs/k10-real-cuts.md
 #[test]
 #[should_panic(expected = "a heal took")]

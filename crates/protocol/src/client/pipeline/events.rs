@@ -119,6 +119,7 @@ impl Pipeline {
         self.replicas.iter_mut().for_each(|it| it.settle_confirmations(progress.tokens));
         (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
+        self.try_budget = Default::default();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             let has_served = replica.provenance.has_served_before(progress.awaited());
@@ -419,7 +420,7 @@ mod tests {
             rig.aim_at(&[3]);
             let replicas = &mut rig.pipeline.replicas;
             replicas.set_target(vec![replicas.target[0], replicas.route[1]]);
-            replicas.switch(LENGTH, LENGTH - 1, false);
+            replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, false);
             rig.send_specs();
             rig.quote(3, 0);
             rig.send_specs();

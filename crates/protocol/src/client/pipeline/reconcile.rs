@@ -241,7 +241,7 @@ impl Pipeline {
         let situation = Situation {
             occasion,
             stage: self.stage(progress),
-            expected_back,
+            makes_do_until: expected_back.max(self.try_budget.spent_until(now)),
             token_ms: self.forecast.token_ms,
         };
         match (Search { now, shared, progress, context: self.context(), situation }).decide() {
@@ -318,6 +318,9 @@ impl Pipeline {
         let is_untried =
             |hop: &&Chosen| hop.epoch.and_then(|it| self.replicas.get(it)).is_none_or(|it| !it.has_rows());
         plan.hops.iter().filter(is_untried).for_each(|hop| self.tries.add(now, &hop.advert, hop.span));
+        if progress.delivered > 0 {
+            self.try_budget.charge(now, plan.hops.iter().filter(|hop| hop.epoch.is_none()).count() as u32);
+        }
         self.replicas.aim_at(now, shared, progress, plan.hops);
         if self.replicas.target.is_empty() {
             self.shortage = None;
@@ -396,7 +399,7 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
         self.flow.drop_rows_of_leavers(progress, &self.replicas);
-        self.replicas.switch(length, self.outputs().end().max(progress.awaited()), is_repair);
+        self.replicas.switch(now, length, self.outputs().end().max(progress.awaited()), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();

@@ -46,8 +46,8 @@ pub(super) struct Occasion {
 pub(super) struct Situation {
     pub occasion: Occasion,
     pub stage: Stage,
-    /// Until when replicas may yet come back from beyond a cut.
-    pub expected_back: Option<Time>,
+    /// Until when it asks for no new replica, since old ones may yet come back from beyond a cut, or it has asked for too many.
+    pub makes_do_until: Option<Time>,
     /// What a token was last predicted to take.
     pub token_ms: f32,
 }
@@ -175,7 +175,7 @@ impl Search<'_> {
         let Some(is_urgent) = urgency(situation, signs) else {
             return Decision::Keep(situation.token_ms.min(route_ms));
         };
-        if situation.expected_back.is_none() {
+        if situation.makes_do_until.is_none() {
             let role =
                 if is_urgent && situation.stage != Stage::Newcomer { Role::Active } else { Role::Standby };
             choices.add_holders(context.blocks, role, is_urgent);
@@ -194,7 +194,7 @@ impl Search<'_> {
         // After a cut, answers trickle in. A chain through the first few would need replays that the rest make needless.
         let is_no_gain =
             |best: &Path| Some(best) == current || planner.catch_up_ms(best) > to_ms(NOTABLE_PAUSE);
-        if let Some(until) = situation.expected_back.filter(|_| best.as_ref().is_none_or(is_no_gain)) {
+        if let Some(until) = situation.makes_do_until.filter(|_| best.as_ref().is_none_or(is_no_gain)) {
             return Decision::Wait(until);
         }
         let is_hopeless = self.is_hopeless(&choices, best.as_ref());

@@ -34,7 +34,7 @@ impl Rig {
     pub fn move_to(&mut self, route: &[u8], is_repair: bool) {
         self.aim_at(route);
         let replicas = &mut self.pipeline.replicas;
-        replicas.switch(LENGTH, LENGTH - 1, is_repair);
+        replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, is_repair);
         replicas.iter_mut().for_each(|replica| replica.on_token(LENGTH));
     }
 
@@ -80,6 +80,7 @@ impl Rig {
             computed: rows,
             copied: 0,
             queue_ms,
+            downlink_percent: 100,
             source_silent_ms: 0,
             has_mismatch: false,
             has_tap: true,

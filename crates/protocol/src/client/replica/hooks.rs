@@ -79,6 +79,11 @@ impl Replica {
             .map(Vec::as_slice)
     }
 
+    /// The same rows, for good. They can be hundreds of megabytes, and their session ends with them.
+    pub fn take_recorded(&mut self) -> impl Iterator<Item = Vec<f32>> {
+        self.recording.iter_mut().flat_map(|it| &mut it.values).map(std::mem::take)
+    }
+
     /// Takes rows of its recording, or a marker. True if earlier ones were lost, so that it needs a spec.
     pub fn on_recorded(&mut self, serial: u32, rows: &Rows, width: usize) -> bool {
         let has_gap = self.recording.as_mut().is_some_and(|it| it.accept(serial, rows, width));

@@ -30,6 +30,8 @@ pub(super) struct Drafting {
     pub is_ahead: bool,
     /// What the session bids for a ms less, as a multiple of what the others do.
     bid: f32,
+    /// The share of a trip for which the busiest machine of its chains would compute a further pass.
+    pub busiest_share: f32,
 }
 
 impl Drafting {
@@ -42,6 +44,7 @@ impl Drafting {
                 trip: (0, 0),
                 is_ahead: false,
                 bid: 1.0,
+                busiest_share: 0.0,
             })
         })
     }
@@ -95,20 +98,29 @@ impl Drafting {
     /// Makes drafts of up to `most` guesses that have the `least` chance. True if one more guess may be of use.
     fn extend(&self, tokens: &mut ActivationLog, least: f32, most: u32) -> bool {
         let end = tokens.limit().min(tokens.end() + most);
-        let mut last = 1.0;
-        for (position, (token, chance)) in (tokens.end()..end).zip(self.guesses.chances()) {
-            if position == tokens.tip() && chance >= least {
-                tokens.push_draft(0, &[token as f32]);
-            }
-            last = chance;
+        let (room, sent) = ((end - tokens.end()) as usize, (tokens.tip() - tokens.end()) as usize);
+        let unsent = || self.guesses.chances().take(room).skip(sent).take_while(|it| it.1 >= least);
+        if pay_for_their_pass(unsent().map(|it| it.1), least, self.busiest_share) {
+            unsent().for_each(|(token, _)| tokens.push_draft(0, &[token as f32]));
         }
-        tokens.end() + self.guesses.len() < end && last * self.guesses.trust() >= LEAST_CHANCE_TO_GO_ON
+        // A first guess is always made. It keeps the drafter's record true, and costs the peers nothing.
+        let is_hopeful = |(_, chance): (u32, f32)| chance * self.guesses.trust() >= LEAST_CHANCE_TO_GO_ON;
+        tokens.end() + self.guesses.len() < end && self.guesses.chances().last().is_none_or(is_hopeful)
     }
 }
 
 /// The chance at which a draft's gain, a trip that is `worth_ms`, makes up for its `price_ms` when it is wrong.
 fn least_chance(price_ms: f32, worth_ms: f32) -> f32 {
     ((1.0 + PRICE_OF_HASTE) * price_ms / (price_ms + worth_ms)).max(LEAST_CHANCE)
+}
+
+/// Whether drafts with these `chances` save more time than their pass takes. It ends the `busiest_share` of a trip after the pass before.
+/// So the first draft saves only the rest of a trip, and if it is wrong, the correction may find that machine still at work.
+fn pay_for_their_pass(mut chances: impl Iterator<Item = f32>, least: f32, busiest_share: f32) -> bool {
+    chances.next().is_some_and(|first| {
+        let saved = first * (1.0 - busiest_share) + chances.map(|chance| chance - least).sum::<f32>();
+        saved >= (1.0 - first) * (2.0 * busiest_share - 1.0)
+    })
 }
 
 #[cfg(test)]
@@ -120,5 +132,12 @@ mod tests {
         let percent =
             [0.0, 300.0, 2700.0, 6000.0].map(|price_ms| (100.0 * least_chance(price_ms, 300.0)).round());
         assert_eq!(percent, [12.0, 55.0, 99.0, 105.0]);
+    }
+
+    #[test]
+    fn on_one_machine_only_a_run_of_likely_drafts_is_worth_a_pass() {
+        let runs: [&[f32]; 4] = [&[0.15], &[0.9], &[0.4, 0.3], &[0.7, 0.6]];
+        let are_sent = |share| runs.map(|run| pay_for_their_pass(run.iter().copied(), LEAST_CHANCE, share));
+        assert_eq!([0.5, 1.0].map(are_sent), [[true; 4], [false, false, false, true]]);
     }
 }

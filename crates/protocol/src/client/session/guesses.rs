@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::activation_log::ActivationLog;
 use crate::{Draft, DraftOrder, SessionId};
 
-/// A drafter's record fades by this much with each token, so that one which is no longer asked gets another try.
+/// A drafter's record fades by this much with each token, since a text has easy parts and hard ones.
 const RECORD_MEMORY: f32 = 63.0 / 64.0;
 /// It starts out as if so many of its guesses had proved right.
 const PRIOR_HITS: f32 = 4.0;

@@ -27,7 +27,7 @@ use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
 use super::verify::{ByBoundary, Verifier};
-use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE};
+use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, LATEST_REFUSAL, NEWCOMER_PATIENCE, UPLINK_GAP};
 use crate::random::Mechanism;
 use crate::time::to_ms;
 use crate::{
@@ -198,6 +198,8 @@ impl Session {
         if let Some(drafting) = &mut self.drafting {
             self.stream.tokens_per_trip = drafting.review(now, shared, &self.stream);
             if !drafting.is_ahead {
+                let shares = self.verifier.pipelines().map(|it| it.busiest_share(shared));
+                drafting.busiest_share = shares.fold(0.0, f32::max);
                 self.verifier.pipelines().for_each(|it| it.on_correction(self.stream.length() - 1));
             }
         }
@@ -269,9 +271,11 @@ impl Session {
         let Stream { chains, rested, .. } = self.stream;
         let is_free = self.stream.is_waiting()
             && rested <= now
-            && !shared.is_busy(now)
+            // A quick drafter answers while the last token or draft is still on the uplink.
+            && !shared.is_busy(now + *UPLINK_GAP.start())
             && !shared.rations_downlink(chains);
-        let price_ms = if is_free { self.verifier.draft_price_ms(self.stream.length()) } else { None };
+        let price_ms =
+            if is_free { self.verifier.draft_price_ms(shared, self.stream.length()) } else { None };
         let window = stream::window(&shared.config, chains);
         drafting.advance(shared, &mut self.stream, price_ms, window);
     }

@@ -153,9 +153,9 @@ impl Session {
                 WaitReason::Refused { blocks, is_full: false }
             }
             reason if self.stream.delivered() == 0 => reason,
-            // The answers of a chain that is sound may be waiting behind other rows.
+            // The answers of a chain that is sound may be waiting behind other rows, or for the client's own CPU.
             WaitReason::Repair(..) | WaitReason::Slow(_)
-                if shared.coverage.is_downlink_busy(now)
+                if (shared.coverage.is_downlink_busy(now) || shared.lag.is_overloaded())
                     && self.notices.stall() != Some(Stall::Repairing)
                     && self.verifier.is_only_silent(shared, self.stream.waiting_since) =>
             {

@@ -37,10 +37,11 @@ impl Side {
         })
     }
 
-    pub fn backs(&self, progress: &Progress<'_>, rows: &[impl AsRef<[f32]>]) -> bool {
+    pub fn backs(&self, progress: &Progress<'_>, rows: &[&[f32]]) -> bool {
         let bits = bytemuck::cast_slice::<f32, u32>;
-        self.vote(progress)
-            .is_some_and(|own| own.into_iter().map(bits).eq(rows.iter().map(|it| bits(it.as_ref()))))
+        let is_same =
+            |(&own, &other): (&&[f32], &&[f32])| std::ptr::eq(own, other) || bits(own) == bits(other);
+        self.vote(progress).is_some_and(|own| own.len() == rows.len() && own.iter().zip(rows).all(is_same))
     }
 
     pub fn gives_nan(&self, progress: &Progress<'_>) -> bool {

@@ -144,6 +144,24 @@ fn a_peer_that_answers_a_session_is_no_longer_held_to_be_down() {
 }
 
 #[test]
+fn a_late_client_asks_peers_for_a_few_rounds_before_it_reads_the_dht() {
+    let waits = [0, 1].map(|lag_s| {
+        let mut swarm = Swarm::new(8, 1);
+        let (_, client) = (swarm.add_pinned(0, 0..4), swarm.add_client(0));
+        swarm.run_for(20.0);
+        refresh(&mut swarm, client);
+        swarm.with_client(client, |discovery, _| discovery.set_lag(std::time::Duration::from_secs(lag_s)));
+        swarm.run_until(|swarm| {
+            swarm.with_client(client, |discovery, now| {
+                discovery.find_holders(now, Span::new(4, 8));
+                discovery.lookups.is_busy()
+            })
+        })
+    });
+    assert_eq!(waits.map(f32::round), [0.0, 4.0]);
+}
+
+#[test]
 fn a_long_search_for_holders_costs_little() {
     let mut swarm = Swarm::new(8, 1);
     (0..30).for_each(|_| _ = swarm.add_pinned(0, 0..4));

@@ -33,6 +33,9 @@ impl Replica {
     pub(super) fn record(&mut self, job: &Job) {
         let Some(log) = self.tapped.as_mut().filter(|_| job.drafts == 0) else { return self.give_up_tap() };
         let width = job.values.len() / job.positions as usize;
+        let (boundaries, later) =
+            (self.hooks.recorded.len(), self.inputs.limit().saturating_sub(job.start + job.positions));
+        log.reserve(job.positions as usize * boundaries, later as usize * boundaries);
         for (index, position) in (job.start..job.start + job.positions).enumerate() {
             for rows in job.tapped.chunks(job.values.len()) {
                 log.push(self.inputs.prefix_at(position), &rows[index * width..][..width]);
