@@ -17,8 +17,8 @@ pub struct Circuits {
 }
 
 impl Circuits {
-    pub fn gated(CircuitParts { relay, own_port, .. }: CircuitParts) -> Gate<Circuits> {
-        Gate::new(Circuits { relay, punching: Punching::default() }, Admits::Circuits(own_port))
+    pub fn gated(CircuitParts { own, relay, own_port, .. }: CircuitParts) -> Gate<Circuits> {
+        Gate::new(Circuits { relay, punching: Punching::new(own) }, Admits::Circuits(own_port))
     }
 }
 

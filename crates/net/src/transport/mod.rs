@@ -28,7 +28,7 @@ use libp2p::core::upgrade::Version;
 use libp2p::core::{ConnectedPoint, Negotiated};
 use libp2p::pnet::PnetConfig;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Swarm, Transport, identity};
+use libp2p::{PeerId, Swarm, Transport, identity};
 use multistream_select::{dialer_select_proto, listener_select_proto};
 
 pub use self::acknowledgements::{Acknowledged, Descriptor, NewSockets, Progress};
@@ -56,6 +56,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
 /// What a node needs of its transport: to make circuits, to punch holes, and to ask its sockets.
 pub struct CircuitParts {
+    pub own: PeerId,
     pub relay: circuit::Client,
     pub own_port: OwnPort,
     pub new_sockets: NewSockets,
@@ -113,7 +114,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
     let connections = TransportTimeout::new(connections, dial_timeout).boxed();
-    Swarm::new(connections, behaviour(CircuitParts { relay, own_port, new_sockets }), own, config)
+    Swarm::new(connections, behaviour(CircuitParts { own, relay, own_port, new_sockets }), own, config)
 }
 
 fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>, budget: Budget) -> Connections
