@@ -102,16 +102,6 @@ class Process:
         self.child.kill()
         self.child.wait()
 
-    def kill_after(self, work, latest):
-        """Kills it once `work()` is done, or at the time `latest` if the work takes longer."""
-        timer = threading.Timer(latest - time.monotonic(), self.child.kill)
-        timer.start()
-        try:
-            work()
-        finally:
-            timer.cancel()
-            self.kill()
-
 
 class Gateway(Process):
     """`relay gateway` or `relay up`, once it is ready."""

@@ -158,6 +158,7 @@ def think_and_call(folder, name):
         call = {"name": pieces[0].name, "arguments": "".join(piece.arguments or "" for piece in pieces)}
         assert (thoughts, call["name"], json.loads(call["arguments"])) == ("".join(THOUGHTS), "weather", {"city": "Oslo", "days": 2})
         assert choices[-1].finish_reason == "tool_calls"
+        assert gateway.metric("gateway_repairs_total") > 0, "it must have met the fault"
         assert proof(choices[-1])["digest"] == reference(QUESTION, 100, swarm.model, **options)["digest"]
 
         turn = {"role": "assistant", "reasoning_content": thoughts, "tool_calls": [{"id": "a", "type": "function", "function": call}]}

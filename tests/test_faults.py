@@ -17,12 +17,13 @@ import pytest
 from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, Swarm, as_float32, proof, reference, request, run, scrape, text_of, until
 from relay_chain import Client
 
-# Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
+# Eight blocks at 2 ms each: 300 trips last 5 s on any machine.
 SLOW = "--step-ms 2"
 LONGEST_PAUSE = 10
-# 600 tokens last over 9.6 s. A kill that waits for a stand-in to start comes this long after the asking at the latest.
-IN_MID_ANSWER = 8
-# The same for a prefill that lasts over 12 s.
+# A trip yields at most 16 tokens, so 600 take a holder of four blocks over 15 s even if every draft is right.
+# No session leaves the victim for its stand-in, which is slower still.
+VICTIM, STAND_IN = "--step-ms 100", "--step-ms 150"
+# A prefill lasts over 12 s. A kill that waits for a stand-in to start comes this long after the asking at the latest.
 IN_MID_PREFILL = 11
 
 
@@ -55,11 +56,25 @@ def open_socket(gateway, body):
     return caller
 
 
+def kill_in_mid_answer(swarm, gateway, victim, sessions):
+    """Kills the holder of 4..8 once it has a stand-in, and then the stand-in, which has none. Every session must meet both faults."""
+    until(lambda: gateway.metric("gateway_first_token_seconds_count") == sessions)
+    stand_in = swarm.serve("4..8", STAND_IN)
+    repairs = gateway.metric("gateway_repairs_total")
+    victim.kill()
+    until(lambda: gateway.metric("gateway_repairs_total") >= repairs + sessions, LONGEST_PAUSE)
+    tokens = gateway.metric("gateway_tokens_total")
+    until(lambda: gateway.metric("gateway_tokens_total") >= tokens + 2 * sessions)
+    holes = gateway.metric("gateway_stalls_total no_holder")
+    stand_in.kill()
+    until(lambda: gateway.metric("gateway_stalls_total no_holder") >= holes + sessions, LONGEST_PAUSE)
+    swarm.serve("4..8", SLOW)
+
+
 def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
     swarm.serve("0..4", SLOW)
-    victim = swarm.serve("4..8", SLOW)
+    victim = swarm.serve("4..8", VICTIM)
     gateway = swarm.gateway("--log relay=info")
-    asked = time.monotonic()
     streams = {seed: stream(gateway, seed, 600, logprobs=seed % 2 or None) for seed in range(12)}
 
     def read(chunks):
@@ -70,8 +85,7 @@ def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
         whole = pool.submit(
             gateway.openai.completions.create, model=MODEL, prompt=[99], seed=99, max_tokens=600
         )
-        until(lambda: gateway.metric("gateway_first_token_seconds_count") == 13)
-        victim.kill_after(lambda: swarm.serve("4..8", SLOW), latest=asked + IN_MID_ANSWER)
+        kill_in_mid_answer(swarm, gateway, victim, 13)
 
     for seed, reader in readers.items():
         times, chunks = zip(*reader.result())
@@ -85,7 +99,7 @@ def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
 
 
 def test_every_kind_of_generation_stays_exact_while_a_peer_is_killed(talker_folder):
-    # No answer can end within 600 tokens, so each is under way when the peer dies.
+    # No answer can end within 600 tokens.
     long_list = {"type": "array", "items": {"enum": [1, 2, 3]}, "minItems": 400, "maxItems": 400}
     schema = {"type": "object", "properties": {"list": long_list}, "required": ["list"], "additionalProperties": False}
     messages, function = [{"role": "user", "content": "Count."}], {"name": "count", "parameters": schema}
@@ -118,13 +132,11 @@ def test_every_kind_of_generation_stays_exact_while_a_peer_is_killed(talker_fold
 
     with Swarm(talker_folder) as swarm, ThreadPoolExecutor(6) as pool:
         swarm.serve("0..4", SLOW)
-        victim = swarm.serve("4..8", SLOW)
+        victim = swarm.serve("4..8", VICTIM)
         gateway = swarm.gateway()
-        asked = time.monotonic()
         answers = [(rules, pool.submit(chat, rules)) for rules in [penalties, biases, json_schema, tools]]
         answers += [(tools, pool.submit(response)), (tools, pool.submit(message))]
-        until(lambda: gateway.metric("gateway_first_token_seconds_count") == 10)
-        victim.kill_after(lambda: swarm.serve("4..8", SLOW), latest=asked + IN_MID_ANSWER)
+        kill_in_mid_answer(swarm, gateway, victim, 10)
 
         for rules, answer in answers:
             for seed, choice in enumerate(answer.result(), start=1):

@@ -5,7 +5,7 @@ import subprocess
 
 import openai
 import pytest
-from harness import MODEL, Swarm, proof, reference, request, run
+from harness import MODEL, Swarm, proof, reference, request, run, scrape
 from relay_chain import Client, usage
 
 OTHER = "seeded:4"
@@ -22,8 +22,9 @@ def test_a_request_goes_to_the_swarm_whose_model_it_names_and_outlives_a_peer_th
 
         stream = ask(OTHER, stream=True)
         victim.kill()
-        other.serve("0..4")
+        stand_in = other.serve("0..4")
         choices = [chunk.choices[0] for chunk in stream]
+        assert scrape(stand_in.metrics)["relay_peer_block_positions_total"] >= 4 * 99, "it must have met the fault"
         assert {"tokens": [token for it in choices for token in it.token_ids], "digest": choices[-1].digest} == reference([1], 99, OTHER)
         for name in [MODEL, "usual", ""]:
             assert proof(ask(name).choices[0]) == reference([1], 99)
