@@ -82,9 +82,12 @@ impl Peer {
         };
         let lacks_port = public.is_none() && bound.ip().is_loopback();
         swarm.behaviour_mut().inbound_limit.refuses_other_machines = lacks_port;
+        // A machine may get its address after its programs have started.
+        let may_get_address = options.listen.ip().is_unspecified() && options.announce.is_none();
+        let is_outward = |socket: &SocketAddr| !socket.ip().is_loopback() || may_get_address;
         match public {
             None => start_detours(&mut swarm, options.guests),
-            Some(socket) if socket.ip().is_loopback() => {}
+            Some(socket) if !is_outward(&socket) => {}
             Some(socket) => start_relaying(&mut swarm, socket, options.guests),
         }
         let reachability =
@@ -118,8 +121,7 @@ impl Peer {
             machine.boast();
         }
         // An owner who names the one address that it listens on has left it no other.
-        let found =
-            public.filter(|socket| !socket.ip().is_loopback() && options.announce != Some(options.listen));
+        let found = public.filter(|socket| is_outward(socket) && options.announce != Some(options.listen));
         let watch = found
             .map(|socket| AddressWatch::new(options.node.clone(), bound, socket, options.announce.is_some()));
         let edge = options.node.edge.clone();

@@ -3,6 +3,8 @@
 //!
 //! There are two signs: the addresses of the machine change, or a connection breaks and nobody calls. Either makes the
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
+//!
+//! A peer that has started before its network has only loopback to announce, and takes the first address that its machine gets.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
@@ -47,6 +49,8 @@ pub struct AddressWatch {
     sees_outside_callers: bool,
     /// Where its owner has just said that it is.
     told: Option<SocketAddr>,
+    /// The address that has just come, to a machine that had none.
+    first: Option<SocketAddr>,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
@@ -89,11 +93,20 @@ impl AddressWatch {
             was_called: false,
             sees_outside_callers: false,
             told: None,
+            first: None,
             doubt: None,
             rested: Instant::now(),
             rest: if is_given { CALL_WAIT } else { PROBE_PERIOD },
             probes: FuturesUnordered::new(),
         }
+    }
+
+    pub fn on_new_address(&mut self, at: SocketAddr) {
+        let had_none = !self.is_given && self.announced.is_some_and(|old| scope(old.ip()) < scope(at.ip()));
+        if had_none && self.first.is_none_or(|first| scope(first.ip()) < scope(at.ip())) {
+            self.first = Some(at);
+        }
+        self.on_interfaces_changed();
     }
 
     pub fn on_interfaces_changed(&mut self) {
@@ -133,6 +146,13 @@ impl AddressWatch {
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
     ) -> Poll<Move> {
+        if let to @ Some(at) = self.first {
+            let from = self.announced;
+            *self =
+                AddressWatch { told: self.told, ..AddressWatch::new(self.options.clone(), at, at, false) };
+            self.on_interfaces_changed();
+            return Poll::Ready(Move { from, to });
+        }
         if let to @ Some(at) = self.told.take().filter(|&at| Some(at) != self.announced) {
             // Those who dialed the old address have not seen this one.
             self.probes.clear();
@@ -223,6 +243,23 @@ impl AddressWatch {
             let (options, bound) = (self.options.clone(), self.bound);
             self.probes.push(async move { (node.clone(), verdict(&options, &[node], bound).await) }.boxed());
         }
+    }
+}
+
+/// How far an address reaches. A machine gives itself one for its link while it waits for a router.
+#[derive(PartialEq, PartialOrd)]
+enum Scope {
+    Machine,
+    Link,
+    Network,
+}
+
+fn scope(ip: IpAddr) -> Scope {
+    match ip {
+        _ if ip.is_loopback() => Scope::Machine,
+        IpAddr::V4(ip) if ip.is_link_local() => Scope::Link,
+        IpAddr::V6(ip) if ip.is_unicast_link_local() => Scope::Link,
+        _ => Scope::Network,
     }
 }
 

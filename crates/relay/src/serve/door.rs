@@ -3,18 +3,30 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::time::Duration;
 
 use relay_net::{NodeOptions, Peer, PeerOptions};
+use relay_protocol::Contact;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
+use super::REVIEW_EVERY;
 use crate::lan::mdns::Beacon;
 use crate::lan::port_mapping::Mapping;
 use crate::output::{Event, Output};
 use crate::swarm::Invitation;
 
+/// A router that has not answered may be starting. It is asked again after rests that double from the first to the second.
+const RESTS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
+
 /// The default is that of a peer which asks nothing of its local network.
 #[derive(Default)]
 pub struct Door {
+    /// Where the peer listens, if the router is to forward that port.
+    to_forward: Option<SocketAddr>,
     mapping: Option<Mapping>,
+    /// Where on its own network the router forwards the port to.
+    inside: watch::Sender<Option<SocketAddr>>,
     /// Whether the peer announces whatever address the router has.
     follows_router: bool,
     _beacon: Option<Beacon>,
@@ -36,15 +48,10 @@ impl Door {
         };
         options.listen = socket;
         let is_wanted = wishes.port_mapping && options.announce.is_none_or(|at| at.port() == 0);
-        let mapping = if is_wanted { Mapping::request(socket).await } else { None };
         // Others ask the swarm where they can be dialed. A founder has only the router's word.
         let follows_router = options.node.is_founder() || options.announce.is_some();
-        if let Some(mapping) = &mapping {
-            output.note(format_args!(
-                "the router now forwards port {} here, by {}",
-                socket.port(),
-                mapping.protocol()
-            ));
+        let mut door = Door { to_forward: is_wanted.then_some(socket), follows_router, ..Door::default() };
+        if let Some(mapping) = door.ask_router(output).await {
             if follows_router {
                 options.announce = mapping.outside().or(options.announce);
             }
@@ -53,7 +60,15 @@ impl Door {
         let beacon = wishes.mdns.then(|| Beacon::start(&options.node, socket)).transpose();
         let beacon =
             beacon.inspect_err(|error| output.warn(format_args!("cannot be found by --nearby: {error}")));
-        Door { mapping, follows_router, _beacon: beacon.ok().flatten() }
+        Door { _beacon: beacon.ok().flatten(), ..door }
+    }
+
+    async fn ask_router(&mut self, output: Output) -> Option<&Mapping> {
+        let mapping = self.mapping.insert(Mapping::request(self.to_forward?).await?);
+        let (port, protocol) = (mapping.inside.port(), mapping.protocol());
+        output.note(format_args!("the router now forwards port {port} here, by {protocol}"));
+        self.inside.send_replace(Some(mapping.inside.into()));
+        Some(mapping)
     }
 
     pub fn is_forwarded(&self) -> bool {
@@ -61,7 +76,14 @@ impl Door {
     }
 
     /// Never ends. `mover` is the [peer's](Peer::mover).
-    pub async fn keep_open(&mut self, mover: impl Fn(SocketAddr)) {
+    pub async fn keep_open(&mut self, mover: impl Fn(SocketAddr), output: Output) {
+        let mut rest = RESTS.0;
+        while self.to_forward.is_some() && self.mapping.is_none() {
+            sleep(rest).await;
+            rest = (2 * rest).min(RESTS.1);
+            let outside = self.ask_router(output).await.and_then(Mapping::outside);
+            outside.filter(|_| self.follows_router).into_iter().for_each(&mover);
+        }
         match &mut self.mapping {
             Some(mapping) if self.follows_router => mapping.keep(mover).await,
             Some(mapping) => mapping.keep(drop).await,
@@ -77,18 +99,56 @@ impl Door {
 
     pub fn invitation(&self, node: &NodeOptions, peer: &Peer) -> Invitation {
         let host = &peer.join_address().0;
-        // Not every router lets those inside it call its outside address.
-        let inside = self.mapping.as_ref().filter(|_| peer.join_address() == peer.address());
-        let sockets =
-            host.address.0.parse().ok().into_iter().chain(inside.map(|it| SocketAddr::from(it.inside)));
-        Invitation::new(node, host.id, sockets.collect())
+        let inside = self.inside.borrow().filter(|_| peer.join_address() == peer.address());
+        invitation_to(node, host, inside)
     }
+
+    /// An invitation that was printed before the network or the router was up leads no friend here. After one, this
+    /// prints another whenever the peer's address changes.
+    pub fn invite_again(
+        &self,
+        node: &NodeOptions,
+        peer: &Peer,
+        output: Output,
+    ) -> impl Future<Output = io::Result<()>> + use<> {
+        let (node, monitor, inside) = (node.clone(), peer.monitor(), self.inside.subscribe());
+        let (mut told, is_host) = (peer.address().0.clone(), peer.join_address() == peer.address());
+        let awaits_router = self.follows_router && self.to_forward.is_some() && self.mapping.is_none();
+        let awaits_network = told.address.0.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+        async move {
+            while is_host
+                && (awaits_router || awaits_network)
+                && let Some(report) = monitor.report().await
+            {
+                let host = &report.advert.contact;
+                if *host != told && host.address.0.parse::<SocketAddr>().is_ok() {
+                    output.note(format_args!(
+                        "this invitation names the peer's new address, {}:",
+                        host.address.0
+                    ));
+                    show(&invitation_to(&node, host, *inside.borrow()), output)?;
+                    told = host.clone();
+                }
+                sleep(REVIEW_EVERY).await;
+            }
+            Ok(())
+        }
+    }
+}
+
+/// Not every router lets those `inside` it call its outside address.
+fn invitation_to(node: &NodeOptions, host: &Contact, inside: Option<SocketAddr>) -> Invitation {
+    Invitation::new(node, host.id, host.address.0.parse().ok().into_iter().chain(inside).collect())
+}
+
+fn show(invitation: &Invitation, output: Output) -> io::Result<()> {
+    output.event(&Event::Invitation { invitation: invitation.to_string() })?;
+    output.text(format_args!("\n  {invitation}\n\n"))
 }
 
 /// `key_file` is where a founder keeps the key that it made.
 pub fn invite(invitation: &Invitation, key_file: Option<&Path>, output: Output) -> io::Result<()> {
-    output.event(&Event::Invitation { invitation: invitation.to_string() })?;
-    output.text(format_args!("\n  {invitation}\n\n"))?;
+    show(invitation, output)?;
     output.note("With this INVITATION a friend can run any of these, and so can you:");
     // Other users can read a command's arguments, but not its variables.
     let join = if cfg!(windows) { "$env:RELAY_JOIN='INVITATION';" } else { "RELAY_JOIN=INVITATION" };
@@ -110,10 +170,14 @@ pub fn invite(invitation: &Invitation, key_file: Option<&Path>, output: Output) 
 }
 
 /// Says whether others can dial a peer that has started. One that they cannot is told when it has a relay.
-pub fn tell_reach(peer: &Peer, was_dialed: bool, output: Output) {
+pub fn tell_reach(peer: &Peer, was_dialed: bool, seeks_address: bool, output: Output) {
     let Ok(socket) = peer.address().0.address.0.parse::<SocketAddr>() else { return };
     match socket {
-        _ if socket.ip().is_loopback() || peer.join_address() != peer.address() => {}
+        _ if peer.join_address() != peer.address() => {}
+        _ if socket.ip().is_loopback() && seeks_address => {
+            output.warn("this machine is on no network yet; the peer will announce the first address that it gets");
+        }
+        _ if socket.ip().is_loopback() => {}
         _ if was_dialed => output.note(format_args!("others can dial this machine directly, at {socket}")),
         SocketAddr::V4(local) if local.ip().is_private() => output.note(format_args!(
             "only this network can dial {socket}; for friends elsewhere, give --port-mapping, or forward that \

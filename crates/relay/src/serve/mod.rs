@@ -7,11 +7,12 @@ mod door;
 mod founder;
 mod home;
 mod offer;
+mod place;
 mod relayed;
 mod seat;
 mod totals;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, process, thread};
@@ -20,7 +21,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use relay_model::Model;
 use relay_model::device::Device;
-use relay_net::{JoinAddress, NodeOptions, Peer, PeerOptions, SwarmKey};
+use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
@@ -29,6 +30,8 @@ use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
 use self::offer::Offer;
+use self::place::Place;
+pub use self::place::default_socket;
 use self::relayed::Relayed;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
@@ -122,7 +125,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         memory = Memory::default();
     }
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
-    let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
+    let place = Place::new(listen, args.announce, &swarm, &memory);
+    let (mut options, is_alone) = args.peer_options(&swarm, model, place, &memory, output).await?;
     if let Some(data) = &data {
         options.ledger = totals::ledger(data.dir(), output);
         match data.identity(&options.node, output).await {
@@ -149,8 +153,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let holds_blocks = budget::length(options.holding) > 0;
     let is_probed = options.announce.is_none() && !node.is_founder();
+    let seeks_address = options.announce.is_none() && options.listen.ip().is_unspecified();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
-    memory.pin_place(&peer)?;
+    memory.pin_place(&peer, place.listen, place.announce)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
@@ -180,7 +185,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
              give an invitation or --join to be part of another, or --model to found one that talks",
         );
     }
-    door::tell_reach(&peer, is_probed, output);
+    door::tell_reach(&peer, is_probed, seeks_address, output);
     offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);
@@ -210,12 +215,14 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
+    let invite_again = door.invite_again(&node, &peer, output);
     let result = tokio::select! {
         result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
-        () = door.keep_open(mover) => Ok(()),
+        Err(error) = invite_again, if args.invite => Err(error.into()),
+        () = door.keep_open(mover, output) => Ok(()),
     };
     door.close().await;
     result
@@ -297,14 +304,14 @@ impl Args {
         &self,
         swarm: &Swarm,
         model: Option<Model>,
-        listen: Option<SocketAddr>,
+        place: Place,
         memory: &Memory,
         output: Output,
     ) -> anyhow::Result<(PeerOptions, bool)> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
-        let may_start_alone = own_ip.is_some() || self.announce.is_some();
+        let may_start_alone = own_ip.is_some() || place.announce.is_some();
         let fallback = if may_start_alone { Fallback::OtherPeersOrAlone } else { Fallback::OtherPeers };
         let (mut node, is_alone) = swarm.find(model, memory, fallback, output).await?;
         node.name = self.name.clone();
@@ -335,8 +342,8 @@ impl Args {
             device.spread(&budget.room_on_gpus(cache_positions));
         }
         let options = PeerOptions {
-            listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
-            announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
+            listen: place.socket(&node.join, memory, output).await,
+            announce: place.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             likely_addresses: memory.socket().into_iter().collect(),
             guests: self.guests,
             cache_positions,
@@ -345,26 +352,5 @@ impl Args {
             ..PeerOptions::new(node, holding)
         };
         Ok((options, is_alone))
-    }
-}
-
-/// The port of the last run if it is free, so that the peers who remember this one find it again.
-fn socket_for(join: &[JoinAddress], memory: &Memory) -> SocketAddr {
-    let mut socket = default_socket(join);
-    // A founder has no --join to show that its swarm is on other machines.
-    if let Some(ip) = memory.own_ip().filter(|_| join.is_empty()) {
-        socket.set_ip(ip);
-    }
-    let last = memory.socket().map(|last| SocketAddr::new(socket.ip(), last.port()));
-    last.filter(|last| TcpListener::bind(last).is_ok()).unwrap_or(socket)
-}
-
-/// Nothing is opened to the network unless the swarm is out there, and must be able to dial back.
-pub fn default_socket(join: &[JoinAddress]) -> SocketAddr {
-    let mut sockets = join.iter().filter_map(|join| join.0.address.0.parse::<SocketAddr>().ok());
-    match sockets.find(|socket| !socket.ip().is_loopback()) {
-        None => (Ipv4Addr::LOCALHOST, 0).into(),
-        Some(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
     }
 }

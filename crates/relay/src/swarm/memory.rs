@@ -235,6 +235,21 @@ impl Memory {
         Some(self.socket()?.ip()).filter(|&ip| TcpListener::bind((ip, 0)).is_ok())
     }
 
+    /// Whether it last ran in a swarm that it joined by no node.
+    pub fn has_founded(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.join.is_empty())
+    }
+
+    /// The `--listen` that it last ran with.
+    pub fn listen(&self) -> Option<SocketAddr> {
+        self.pin.as_ref()?.listen
+    }
+
+    /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
+    pub fn announce(&self) -> Option<SocketAddr> {
+        self.pin.as_ref().filter(|_| self.has_founded())?.announce
+    }
+
     /// Records the swarm that `flags` have led to.
     pub fn pin(&mut self, flags: &Swarm, node: &NodeOptions) -> anyhow::Result<()> {
         let model = node.model.info();
@@ -258,20 +273,27 @@ impl Memory {
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),
+            listen: self.listen(),
+            announce: self.pin.as_ref().and_then(|pin| pin.announce),
         })?;
         self.remember(&Vec::from_iter(node.named().cloned()));
         Ok(())
     }
 
-    /// Records where `peer` is dialed, in `--data` or in its seat.
-    pub fn pin_place(&mut self, peer: &Peer) -> anyhow::Result<()> {
+    /// Records where `peer` is dialed, in `--data` or in its seat, and what its owner has chosen.
+    pub fn pin_place(
+        &mut self,
+        peer: &Peer,
+        listen: Option<SocketAddr>,
+        announce: Option<SocketAddr>,
+    ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
         if let Some(file) = &self.socket_file {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.

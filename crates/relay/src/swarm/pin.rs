@@ -28,6 +28,12 @@ pub struct Pin {
     pub answered: Vec<String>,
     /// Where it was dialed, unless it was reached through a relay.
     pub socket: Option<SocketAddr>,
+    /// `--listen`, which no fallback replaces. Earlier releases wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub listen: Option<SocketAddr>,
+    /// `--announce`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub announce: Option<SocketAddr>,
 }
 
 /// What tells one model from another in the names of files.
