@@ -28,6 +28,9 @@ pub trait Machine {
     /// Says which connections have had anything acknowledged since it was last said, about a [`DELIVERY_PERIOD`] ago.
     fn on_delivered(&mut self, _now: Time, _deliveries: &[Delivery]) {}
 
+    /// Replaces [`NodeConfig::bootstrap`](crate::NodeConfig::bootstrap), since other nodes now answer where the user said to join.
+    fn set_bootstrap(&mut self, _nodes: Vec<crate::Contact>) {}
+
     /// The next thing for the driver to do.
     fn poll_output(&mut self) -> Option<Output<Self::Event>>;
 

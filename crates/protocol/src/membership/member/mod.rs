@@ -161,6 +161,11 @@ impl Member {
         self.update(now, |advert| (advert.contact.address, advert.circuit) = (address, circuit));
     }
 
+    /// A new one counts as lost, and so is introduced to the swarm in one of the next rounds of probes.
+    pub fn set_bootstrap(&mut self, nodes: Vec<Contact>) {
+        self.local.bootstrap = nodes;
+    }
+
     /// Asks a gossip partner for whatever this peer has yet to hear.
     pub fn refresh(&mut self, now: Time) {
         self.gossip.iter_mut().for_each(|gossip| gossip.sync_round(now, &mut self.local));
