@@ -7,7 +7,7 @@ use relay_model::{Drafter, Model};
 use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
 use tokio::sync::mpsc;
 
-use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Ledger, SwarmKey, Timer};
+use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, JoinTarget, Ledger, SwarmKey, Timer};
 
 /// What peers and clients both need.
 #[derive(Clone)]
@@ -22,6 +22,8 @@ pub struct NodeOptions {
     pub drafter: Option<Drafter>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
+    /// What the user named, as it was written. While a node of `join` does not answer, these are looked up again.
+    pub targets: Vec<JoinTarget>,
     /// Those of `join` that no user named. They are strangers, whom it only remembers.
     pub remembered: Vec<NodeId>,
     /// It is a peer that founded the swarm in an earlier run, so `join` only leads it back to the others.
@@ -56,6 +58,7 @@ impl NodeOptions {
             model,
             drafter: None,
             join,
+            targets: Vec::new(),
             remembered: Vec::new(),
             has_founded: false,
             companion: None,

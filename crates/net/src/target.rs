@@ -31,6 +31,11 @@ impl JoinTarget {
         self.id
     }
 
+    /// Whether it names both a key and an IP address, and so can never lead anywhere else.
+    pub(crate) fn is_fixed(&self) -> bool {
+        self.id.is_some() && self.place.parse::<SocketAddr>().is_ok()
+    }
+
     /// Looks the host up afresh.
     pub async fn resolve(&self) -> Result<Vec<SocketAddr>, NetError> {
         match timeout(DIAL_TIMEOUT, lookup_host(&self.place)).await {

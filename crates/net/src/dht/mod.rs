@@ -21,7 +21,7 @@ use libp2p::kad::{
 };
 use libp2p::{Multiaddr, PeerId, StreamProtocol};
 use relay_model::ModelInfo;
-use relay_protocol::{Advert, DHT_LIFETIME, DhtKey, Input, NodeId, SourceIp};
+use relay_protocol::{Advert, Contact, DHT_LIFETIME, DhtKey, Input, NodeId, SourceIp};
 pub use serve::{Closer, Message, Server};
 use signed::Signed;
 use store::{Adverts, Duty, Replica, Store};
@@ -116,6 +116,13 @@ impl Dht {
     /// Meets the nodes nearest to this one's id, which tells them its address.
     pub fn join(&mut self, kademlia: &mut Kademlia) {
         self.track(kademlia.get_n_closest_peers(peer_id(self.identity.id()), REPLICAS), Purpose::Join);
+    }
+
+    pub fn set_seeds(&mut self, kademlia: &mut Kademlia, seeds: &[Contact]) {
+        self.table.set_seeds(kademlia, seeds);
+        if self.is_server {
+            self.join(kademlia);
+        }
     }
 
     pub fn lookup(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey) {

@@ -48,13 +48,19 @@ pub struct Table {
 impl Table {
     pub fn new(kademlia: &mut Kademlia, own: PeerId, seeds: &[Contact]) -> Table {
         let mut table = Table { own, seeds: Vec::new(), heard: HashMap::new() };
+        table.set_seeds(kademlia, seeds);
+        table
+    }
+
+    /// An earlier seed is then forgotten like any other peer, when a dial to it fails.
+    pub fn set_seeds(&mut self, kademlia: &mut Kademlia, seeds: &[Contact]) {
+        self.seeds.clear();
         for seed in seeds {
             if let Some(address) = dialable(&seed.address) {
-                table.add(kademlia, peer_id(seed.id), address.clone());
-                table.seeds.push((peer_id(seed.id), address.with(Protocol::P2p(peer_id(seed.id)))));
+                self.add(kademlia, peer_id(seed.id), address.clone());
+                self.seeds.push((peer_id(seed.id), address.with(Protocol::P2p(peer_id(seed.id)))));
             }
         }
-        table
     }
 
     pub fn is_empty(&self) -> bool {

@@ -116,6 +116,10 @@ impl AddressWatch {
         self.has_moved |= !is_local(self.bound);
     }
 
+    pub fn set_join(&mut self, join: &[JoinAddress]) {
+        self.options.join = join.to_vec();
+    }
+
     pub fn on_connection_broke(&mut self) {
         self.doubt.get_or_insert_with(|| Doubt::ConnectionBroke(self.rested.max(Instant::now() + CALL_WAIT)));
     }

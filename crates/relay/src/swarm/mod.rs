@@ -158,7 +158,7 @@ impl Swarm {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
                 };
-                return Ok((NodeOptions { remembered, ..self.options(model, join) }, false));
+                return Ok((NodeOptions { remembered, targets: named, ..self.options(model, join) }, false));
             }
             Err(NetError::OtherModel { theirs, .. }) if self.model.is_none() => {
                 bail!(memory.mismatch(&theirs))
@@ -242,7 +242,10 @@ impl Swarm {
             |peer: &&JoinAddress| peers.contains(peer) && known.iter().all(|it| it.0.id != peer.0.id);
         let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
         let options = self.options(model, joined(first, known));
-        Some((NodeOptions { remembered, has_founded: named.is_empty(), ..options }, is_alone))
+        Some((
+            NodeOptions { remembered, has_founded: named.is_empty(), targets: named.to_vec(), ..options },
+            is_alone,
+        ))
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
