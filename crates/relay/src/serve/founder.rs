@@ -15,6 +15,8 @@ use crate::flags::cache_dir;
 use crate::output::Output;
 use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 
+/// In the user's state, it has a folder for each swarm that was founded without `--data`.
+const FOUNDED_FOLDER: &str = "founded";
 /// The key of a folder's first swarm. Later ones have the model's label in their names.
 const KEY_FILE: &str = "swarm.key";
 /// Holds the label of the model that [`KEY_FILE`] is of, on two lines. Damage would otherwise make it another model's.
@@ -24,7 +26,8 @@ const COPIED_FILE: &str = "keys-copied";
 
 /// What takes the place of `--data` for the founder of a swarm that runs `model`.
 pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
-    let all = relay_disk::state_dir().context("cannot keep the swarm's key; give --data")?.join("founded");
+    let all =
+        relay_disk::state_dir().context("cannot keep the swarm's key; give --data")?.join(FOUNDED_FOLDER);
     let label = Label::of(model);
     copy_from_cache(&all, &label)
         .with_context(|| format!("cannot copy the keys in {} to {}", cache_dir().display(), all.display()))?;
@@ -82,9 +85,26 @@ pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
 
 /// The key that [`key`] would find, if it would make none.
 pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
-    let is_first = || owner(folder).is_ok_and(|owner| owner == *model);
+    let is_first = || folder.join(OWNER_FILE).is_file() && owner(folder).is_ok_and(|owner| owner == *model);
     let later = Some(later_file(folder, model)).filter(|file| exists(file));
-    SwarmKey::load(&later.or_else(|| is_first().then(|| folder.join(KEY_FILE)))?).ok()
+    SwarmKey::load(
+        &later.or_else(|| is_first().then(|| folder.join(KEY_FILE))).filter(|file| file.is_file())?,
+    )
+    .ok()
+}
+
+/// Whether this machine founded the swarm of `key`, in `data` or with no `--data`, and has deleted the key since it last ran there.
+pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
+    let founded =
+        relay_disk::state_dir().into_iter().flat_map(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
+    founded.flatten().flatten().map(|entry| entry.path()).chain(data.map(PathBuf::from)).any(|folder| {
+        let memory = Memory::cached(folder.clone());
+        memory.label().filter(|model| memory.had_key(key) && memory.had_own_key(model)).is_some_and(|model| {
+            let is_first =
+                exists(&folder.join(KEY_FILE)) && owner(&folder).ok().is_none_or(|owner| owner == model);
+            !is_first && !exists(&later_file(&folder, &model))
+        })
+    })
 }
 
 fn later_file(folder: &Path, model: &Label) -> PathBuf {

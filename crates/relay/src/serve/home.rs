@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use relay_model::Model;
 
 use super::data::Data;
 use super::{founder, seat};
+use crate::failure::BadInput;
 use crate::output::Output;
 use crate::swarm::{Label, Memory, Swarm, default_model};
 
@@ -28,6 +30,10 @@ impl Home {
         swarm: &mut Swarm,
         output: Output,
     ) -> anyhow::Result<Home> {
+        let advice = "you have deleted this swarm's key, but the invitation to join by still has it, so nobody would be shut out; \
+                      to make a new key, give no invitation and unset RELAY_JOIN; to stay in the old swarm, leave out --invite";
+        let shared_key = swarm.key.filter(|_| invites && swarm.is_invited());
+        ensure!(!shared_key.is_some_and(|key| founder::has_deleted(key, dir)), BadInput(advice.into()));
         swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
         let mut home = match dir {
             Some(dir) => {
@@ -46,6 +52,14 @@ impl Home {
                 Home { model, ..Home::new(seat::take(swarm, &mut memory), memory) }
             }
         };
+        let label = home.model.as_ref().map(|model| Label::of(model.info())).or(home.memory.label());
+        let kept_key = home
+            .data
+            .as_ref()
+            .zip(label.as_ref())
+            .and_then(|(data, label)| founder::kept_key(data.dir(), label));
+        swarm.is_own_key =
+            kept_key.zip(swarm.key).is_some_and(|(kept, given)| kept.to_bytes() == given.to_bytes());
         // A node that the user has named vouches for the model.
         if swarm.is_named() {
             return Ok(home);
@@ -53,14 +67,16 @@ impl Home {
         if let Some(model) = &home.model {
             swarm.check_unchanged(&home.memory, model.info())?;
         }
-        let label = home.model.as_ref().map(|model| Label::of(model.info())).or(home.memory.label());
         if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
-            home.founds_by_invitation = !home.memory.has_joined(&label);
             // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
-            let has_key =
-                || founder::kept_key(data.dir(), &label).is_some_and(|key| home.memory.had_key(key));
-            if swarm.key.is_none() && (home.founds_by_invitation || has_key()) {
+            let has_key = kept_key.is_some_and(|key| home.memory.had_key(key));
+            if swarm.key.is_none() && !has_key && home.memory.had_own_key(&label) {
+                home.memory.forget_join();
+            }
+            home.founds_by_invitation = !home.memory.has_joined(&label);
+            if swarm.key.is_none() && (home.founds_by_invitation || has_key) {
                 (swarm.key, home.key_file) = Some(founder::key(data.dir(), &label, output)?).unzip();
+                swarm.is_own_key = true;
             }
         }
         Ok(home)

@@ -170,6 +170,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if let Some(invitation) = &invitation {
         output.note(format_args!("In a swarm that runs {model}."));
         door::invite(invitation, key_file.as_deref(), output)?;
+        if swarm.is_invited() && node.key.is_some() {
+            output.note("It has the same key as the invitation that this peer joined by, which stays valid.");
+        }
     } else if swarm.is_invited() {
         output.note(format_args!(
             "In a swarm that runs {model}. To use it, run `relay chat` with the same invitation in RELAY_JOIN."

@@ -98,6 +98,7 @@ impl SwarmFlags {
             model,
             invited_to: None,
             key,
+            is_own_key: false,
             weights,
             no_gossip: self.no_gossip,
             search_time: Default::default(),

@@ -100,6 +100,18 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.key_hash == Some(key_hash(key)))
     }
 
+    /// Whether it last ran that model with a key that its own folder kept.
+    pub fn had_own_key(&self, model: &Label) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.is_own_key && pin.label() == *model)
+    }
+
+    /// It is to found a swarm, whichever it had joined.
+    pub fn forget_join(&mut self) {
+        if let Some(pin) = &mut self.pin {
+            (pin.join, pin.answered) = Default::default();
+        }
+    }
+
     /// Whether it ran that model in a swarm that somebody else founded.
     pub fn has_joined(&self, model: &Label) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.label() == *model && !pin.join.is_empty())
@@ -270,6 +282,7 @@ impl Memory {
             web,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
+            is_own_key: flags.is_own_key && self.is_binding,
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),

@@ -53,6 +53,8 @@ pub struct Swarm {
     /// The model that the user's invitation is to.
     invited_to: Option<u64>,
     pub key: Option<SwarmKey>,
+    /// Whether `key` is the one that the peer's folder keeps as a founder's.
+    pub is_own_key: bool,
     pub weights: Option<PathBuf>,
     no_gossip: bool,
     /// The time that has gone on waiting for its nodes to answer.
