@@ -11,7 +11,7 @@ use crate::swarm;
 #[derive(clap::Args)]
 pub struct DraftFlag {
     /// Guess tokens, so that one trip through the chain yields several; no answer changes. `lookup` guesses that a text repeats itself. A MODEL is a small one with the same vocabulary, named as for --model, and runs here [default: lookup]
-    #[arg(long, env = "RELAY_DRAFT", value_name = "MODEL|lookup|none")]
+    #[arg(long, env = "RELAY_DRAFT", value_name = "MODEL|lookup|none", hide_env_values = true)]
     draft: Option<Source>,
 }
 

@@ -12,7 +12,7 @@ pub struct Args {
     /// The folder to write, which must hold no other model
     dir: PathBuf,
     /// The model to write
-    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
+    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL, hide_env_values = true)]
     model: ModelSpec,
 }
 

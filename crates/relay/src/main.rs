@@ -34,7 +34,6 @@ mod watch;
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -136,13 +135,10 @@ fn main() -> ExitCode {
         .with(tracing_subscriber::fmt::layer().with_writer(|| stderr::Stderr))
         .with(log)
         .init();
-    if !matches!(command, Command::Sandbox { .. }) {
-        // Linux's name for this program holds even after an upgrade has replaced its file.
-        let program =
-            Some(PathBuf::from("/proc/self/exe")).filter(|path| cfg!(target_os = "linux") && path.exists());
-        if let Some(program) = program.or_else(|| std::env::current_exe().ok()) {
-            sandbox::set_program(program);
-        }
+    if !matches!(command, Command::Sandbox { .. })
+        && let Ok(program) = system::own_program()
+    {
+        sandbox::set_program(program);
     }
     let result = match command {
         Command::Up(args) => block_on_cores(up::run(args, output)),

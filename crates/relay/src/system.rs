@@ -1,7 +1,8 @@
 //! What differs between operating systems: stop signals, priority, open files and process groups.
 
+use std::path::PathBuf;
 use std::time::Duration;
-use std::{io, process, thread};
+use std::{env, io, process, thread};
 
 #[cfg(unix)]
 pub use self::unix::*;
@@ -25,6 +26,12 @@ impl StopSignals {
         });
         StopSignals::listen()
     }
+}
+
+/// This program. Linux's name for it holds even after an upgrade has replaced its file.
+pub fn own_program() -> io::Result<PathBuf> {
+    let lasting = PathBuf::from("/proc/self/exe");
+    if cfg!(target_os = "linux") && lasting.exists() { Ok(lasting) } else { env::current_exe() }
 }
 
 #[cfg(unix)]

@@ -71,9 +71,13 @@ impl Keys {
             .collect()
     }
 
-    /// Keeps to the file, if there is one.
+    /// Keeps to the file, if there is one. A pipe can be read only once.
     pub async fn follow_file(self: Arc<Keys>) {
-        let Some(KeysFile { path, entries }) = self.file.clone() else { return };
+        let Some(KeysFile { path, entries }) =
+            self.file.clone().filter(|file| file.path.metadata().ok().is_none_or(|it| it.is_file()))
+        else {
+            return;
+        };
         let (mut settled, mut last) = (Ok(entries.clone()), Ok(entries));
         loop {
             tokio::time::sleep(READ_EVERY).await;

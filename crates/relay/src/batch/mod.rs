@@ -36,6 +36,7 @@ pub struct Args {
     answers: PathBuf,
     /// The gateway to ask
     #[arg(long, env = "RELAY_GATEWAY", value_name = "URL", default_value = "http://127.0.0.1:8080")]
+    #[arg(hide_env_values = true)]
     #[arg(value_parser = web_url)]
     gateway: Url,
     /// One of its keys. It is safer in the variable, which other users cannot read

@@ -34,7 +34,7 @@ const READ_AHEAD: usize = 4096;
 ))]
 pub struct Args {
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
-    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
+    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL, hide_env_values = true)]
     model: ModelSpec,
     /// Keep this much of the weights in memory, and as much on a GPU, and read the rest again for each pass [default: 90% of what is free]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]

@@ -35,7 +35,7 @@ pub struct SwarmFlags {
     #[arg(long, env = "RELAY_NEARBY", value_parser = BoolishValueParser::new())]
     nearby: bool,
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
-    #[arg(long, env = "RELAY_MODEL")]
+    #[arg(long, env = "RELAY_MODEL", hide_env_values = true)]
     model: Option<ModelSpec>,
     /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay/weights]
     #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]

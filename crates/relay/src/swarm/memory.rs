@@ -357,7 +357,19 @@ impl Memory {
     }
 
     fn set(&mut self, pin: Pin) -> anyhow::Result<()> {
-        self.write(PIN_FILE, &serde_json::to_vec(&pin)?)?;
+        let is_same_swarm = |old: &Pin| {
+            (old.label(), old.is_private, &old.key_hash) == (pin.label(), pin.is_private, &pin.key_hash)
+        };
+        match self.write(PIN_FILE, &serde_json::to_vec(&pin)?) {
+            // The old file still binds the folder to this swarm, so a full disk need not keep the peer out.
+            Err(error) if error.is::<io::Error>() && self.pin.as_ref().is_some_and(is_same_swarm) => {
+                tracing::warn!(
+                    "{PIN_FILE} in --data stays as it was, with the addresses of an earlier run: {}",
+                    error.root_cause()
+                );
+            }
+            written => written?,
+        }
         self.pin = Some(pin);
         Ok(())
     }

@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, env = "RELAY_SPAN", value_name = "N")]
     pub(super) span: Option<u16>,
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
-    #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL)]
+    #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL, hide_env_values = true)]
     pub(super) model: ModelSpec,
     /// Where to listen; 0.0.0.0:PORT lets other machines join
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:0")]

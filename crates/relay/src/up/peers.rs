@@ -1,6 +1,5 @@
 //! The processes of a local swarm. None outlives `relay up`.
 
-use std::env;
 use std::net::SocketAddr;
 use std::process::Stdio;
 
@@ -62,7 +61,9 @@ impl Peers {
             .filter(Option::is_none)
             .count();
         ensure!(alive < self.most, "{alive} peers run already; kill one, or start again with more --peers");
-        let mut command = Command::new(env::current_exe()?);
+        let mut command = Command::new(system::own_program()?);
+        #[cfg(unix)]
+        command.arg0(std::env::args_os().next().unwrap_or_default());
         command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
         command.arg(format!("--name=peer-{}", self.running.len() + 1)).env("RELAY_MODEL", &self.model);
         // These would give all peers one identity, one span or one port.
