@@ -123,6 +123,7 @@ fn main() -> ExitCode {
     }
     if matches!(command, Command::Serve(_) | Command::Gateway(_) | Command::Up(_)) {
         stderr::never_block();
+        output::outlive_terminal();
     }
     #[cfg(target_os = "linux")]
     if matches!(command, Command::Serve(_) | Command::LabNode) {

@@ -1,7 +1,9 @@
 //! Results go to stdout, as text or as JSON events. Progress goes to stderr.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use clap::builder::BoolishValueParser;
 use indicatif::HumanCount;
@@ -12,6 +14,8 @@ use serde::Serialize;
 
 use crate::stderr;
 use crate::swarm::Invitation;
+
+static OUTLIVES_TERMINAL: AtomicBool = AtomicBool::new(false);
 
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
@@ -223,8 +227,13 @@ pub fn json_line(value: &impl Serialize) -> io::Result<()> {
 
 fn write_at_once(text: impl Display) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
-    write!(stdout, "{text}")?;
-    stdout.flush()
+    let written = write!(stdout, "{text}").and_then(|()| stdout.flush());
+    if OUTLIVES_TERMINAL.load(Relaxed) { Ok(()) } else { written }
+}
+
+/// For a node. Whether a closed terminal stops it is for the signal to say, and its handover must not end at a line that nobody sees.
+pub fn outlive_terminal() {
+    OUTLIVES_TERMINAL.store(io::stdout().is_terminal(), Relaxed);
 }
 
 /// Such as "1 token" or "1,024 tokens".

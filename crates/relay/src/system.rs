@@ -45,19 +45,43 @@ mod unix {
     /// What `nice` gives by default: about a tenth of a core that another program wants too.
     const NICENESS: i32 = 10;
 
-    /// Ctrl-C and SIGTERM.
-    pub struct StopSignals(Signal, Signal);
+    /// Ctrl-C, SIGTERM, and the closing of the terminal.
+    pub struct StopSignals {
+        interrupt: Signal,
+        terminate: Signal,
+        /// It counts only as a first signal: one closing sends several, and none of them says to hurry.
+        hangup: Option<Signal>,
+    }
 
     impl StopSignals {
         pub(super) fn listen() -> io::Result<StopSignals> {
-            Ok(StopSignals(signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+            Ok(StopSignals {
+                interrupt: signal(SignalKind::interrupt())?,
+                terminate: signal(SignalKind::terminate())?,
+                hangup: (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?,
+            })
         }
 
         pub async fn next(&mut self) {
             tokio::select! {
-                _ = self.0.recv() => {}
-                _ = self.1.recv() => {}
+                // A logout sends SIGTERM and SIGHUP together.
+                biased;
+                _ = self.interrupt.recv() => {}
+                _ = self.terminate.recv() => {}
+                Some(()) = async { self.hangup.as_mut()?.recv().await } => {}
             }
+            self.hangup = None;
+        }
+    }
+
+    /// As under `nohup`.
+    #[allow(unsafe_code, reason = "no safe call reads a signal's action without setting it")]
+    fn ignores_hangups() -> bool {
+        // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes the present one there.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action);
+            action.sa_sigaction == libc::SIG_IGN
         }
     }
 
