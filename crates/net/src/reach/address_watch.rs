@@ -45,6 +45,8 @@ pub struct AddressWatch {
     has_moved: bool,
     /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
     was_called: bool,
+    /// Whether all who have answered the latest probes see it behind a router with another address. `None` until one has answered.
+    is_seen_elsewhere: Option<bool>,
     /// Whether a call has ever come from an address of the internet. None does behind a proxy such as Docker's.
     sees_outside_callers: bool,
     /// Where its owner has just said that it is.
@@ -91,6 +93,7 @@ impl AddressWatch {
             was_judged: false,
             has_moved: false,
             was_called: false,
+            is_seen_elsewhere: None,
             sees_outside_callers: false,
             told: None,
             first: None,
@@ -175,6 +178,12 @@ impl AddressWatch {
         while !self.probes.is_empty() {
             let Poll::Ready(Some((node, verdict))) = self.probes.poll_next_unpin(cx) else { break };
             self.was_judged |= verdict.is_some();
+            // A node of its own network does not see its router.
+            if let Some(at) =
+                verdict.and_then(Verdict::socket).filter(|&at| Some(at) == self.announced || !is_local(at))
+            {
+                *self.is_seen_elsewhere.get_or_insert(true) &= Some(at) != self.announced;
+            }
             match verdict.filter(|&verdict| self.believes(&node, verdict)).map(Verdict::socket) {
                 Some(to) if to != self.announced => {
                     self.probes.clear();
@@ -189,6 +198,9 @@ impl AddressWatch {
                     }
                     self.on_reached(node, at);
                 }
+                _ if self.probes.is_empty() && self.has_lost_its_router_s_address() => {
+                    return Poll::Ready(Move { from: self.announced.take(), to: None });
+                }
                 _ if self.probes.is_empty() && (!self.is_given || !self.witnesses.is_empty()) => {
                     self.on_connection_broke();
                 }
@@ -196,6 +208,15 @@ impl AddressWatch {
             }
         }
         Poll::Pending
+    }
+
+    /// Whether only strangers have answered, and all see its router at a new address. They cannot make the peer announce that. But it
+    /// then takes a relay, as it would if it started now. A founder asks nobody at its start, and so is not moved later either.
+    fn has_lost_its_router_s_address(&self) -> bool {
+        self.is_seen_elsewhere == Some(true)
+            && self.announced.is_some_and(|at| !is_local(at))
+            && !self.options.is_founder()
+            && !(self.is_given && self.witnesses.is_empty())
     }
 
     fn on_reached(&mut self, node: JoinAddress, at: Option<SocketAddr>) {
@@ -242,6 +263,7 @@ impl AddressWatch {
             return;
         }
         (self.rested, self.was_called) = (Instant::now() + self.rest, false);
+        self.is_seen_elsewhere = None;
         self.rest = (2 * self.rest).min(PROBE_PERIOD);
         for node in asked {
             let (options, bound) = (self.options.clone(), self.bound);
