@@ -13,7 +13,7 @@ use libp2p::swarm::{
     ConnectionClosed, ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, THandler, THandlerInEvent,
     THandlerOutEvent, ToSwarm, dummy,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::boxed::Boxed;
 use crate::address::is_circuit;
@@ -33,23 +33,24 @@ pub struct Gate<B> {
     pub inner: B,
     admits: Admits,
     pub admits_all: bool,
-    dials: FxHashSet<ConnectionId>,
+    /// Its own dials, and whether each is to leave from the listening port.
+    dials: FxHashMap<ConnectionId, bool>,
     admitted: FxHashMap<PeerId, Vec<ConnectionId>>,
 }
 
 impl<B> Gate<B> {
     pub fn new(inner: B, admits: Admits) -> Gate<B> {
-        Gate { inner, admits, admits_all: false, dials: FxHashSet::default(), admitted: FxHashMap::default() }
+        Gate { inner, admits, admits_all: false, dials: FxHashMap::default(), admitted: FxHashMap::default() }
     }
 
     /// Counts a dial that is about to be made as the behaviour's own.
-    pub fn claim(&mut self, dial: ConnectionId) {
-        self.dials.insert(dial);
+    pub fn claim(&mut self, dial: ConnectionId, uses_own_port: bool) {
+        self.dials.insert(dial, uses_own_port);
     }
 
     fn admits(&self, connection: ConnectionId, address: &Multiaddr, side: Endpoint) -> bool {
         self.admits_all
-            || self.dials.contains(&connection)
+            || self.dials.contains_key(&connection)
             || match self.admits {
                 Admits::Direct => !is_circuit(address),
                 Admits::Callers => side.is_listener() && !is_circuit(address),
@@ -97,7 +98,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
         _: Endpoint,
     ) -> Result<Vec<Multiaddr>, ConnectionDenied> {
         if let Admits::Circuits(own_port) = &self.admits {
-            own_port.use_for_next_dial(self.dials.contains(&connection));
+            own_port.use_for_next_dial(self.dials.get(&connection) == Some(&true));
         }
         Ok(Vec::new())
     }
@@ -143,7 +144,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
                 remaining_established,
                 ..
             }) => self.forget(*peer_id, *connection_id).map(|left| *remaining_established = left).is_some(),
-            FromSwarm::DialFailure(failure) => self.dials.remove(&failure.connection_id),
+            FromSwarm::DialFailure(failure) => self.dials.remove(&failure.connection_id).is_some(),
             _ => true,
         };
         if concerns_it {
@@ -164,7 +165,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<ToSwarm<B::ToSwarm, THandlerInEvent<Self>>> {
         self.inner.poll(cx).map(|action| {
             if let ToSwarm::Dial { opts } = &action {
-                self.claim(opts.connection_id());
+                self.claim(opts.connection_id(), true);
             }
             action.map_in(|event| Either::Left(event.into()))
         })

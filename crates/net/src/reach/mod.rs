@@ -13,6 +13,7 @@ mod links;
 mod probe;
 mod relayed_peer;
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
@@ -34,7 +35,7 @@ use rustc_hash::FxHashMap;
 use crate::address::{circuit, dialable, multiaddr, peer_id};
 use crate::behaviour::Behaviour;
 use crate::circuit::{self, Reply};
-use crate::settings::DIAL_TIMEOUT;
+use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
 use crate::wire::Wire;
 use crate::{JoinAddress, SwarmKey};
 
@@ -44,6 +45,9 @@ const RELAY_CANDIDATES: usize = 3;
 const HANDICAP: Duration = Duration::from_secs(2);
 /// Detours are tried beside a relay that has not answered within this time.
 const DETOUR_AFTER: Duration = Duration::from_secs(1);
+
+/// How many of the relays to which a dial has timed out are remembered.
+const MOST_TIMED_OUT: usize = 16;
 
 /// Whether and how other nodes can dial this one.
 pub enum Reachability {
@@ -63,6 +67,8 @@ pub struct Reach {
     /// The circuits that it has dialed or is dialing, and to whom.
     circuits: FxHashMap<ConnectionId, Dialed>,
     links: Links,
+    /// The relays to which the latest dial from the listening port has timed out, the latest first.
+    timed_out: VecDeque<NodeId>,
     /// It is a relayed peer that listens only on loopback. Like a client, it opens a port to punch holes from once it has met another.
     pub lacks_port: bool,
     /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
@@ -78,8 +84,19 @@ struct Relay {
     /// How many of those have had their detours.
     detoured: usize,
     dialed: Instant,
-    /// It was dialed before this node had a port, and so does not see where holes are to be punched.
-    is_portless: bool,
+    port: Port,
+}
+
+/// Which port a connection to a relay leaves from.
+#[derive(Clone, Copy, PartialEq)]
+enum Port {
+    /// Only so does the relay see where holes are to be punched.
+    Listening,
+    /// It was dialed before this node had such a port.
+    Earlier,
+    /// A dial during a one-way cut leaves half a connection at the relay or in a router, which blocks that pair of ports for a minute.
+    /// Meanwhile a connection from a new port carries the circuits.
+    Spare,
 }
 
 struct Dialed {
@@ -94,8 +111,8 @@ impl Reach {
         let is_near = |at: SocketAddr| at.ip().is_loopback();
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
-        let (relays, circuits, links) = Default::default();
-        Reach { reachability, key, relays, circuits, links, lacks_port: false, neighbours }
+        let (relays, circuits, links, timed_out) = Default::default();
+        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -157,7 +174,7 @@ impl Reach {
 
     fn open_port(&mut self, swarm: &mut Swarm<Behaviour>, relay: Contact) {
         if std::mem::take(&mut self.lacks_port) && listen_towards(swarm, &relay) {
-            self.relays.values_mut().for_each(|relay| relay.is_portless = true);
+            self.relays.values_mut().for_each(|relay| relay.port = Port::Earlier);
             self.connect(swarm, relay);
         }
     }
@@ -211,7 +228,10 @@ impl Reach {
             matches!(&self.reachability, Reachability::RelayedPeer(it) if it.has_failed(relay.contact.id));
         relay.usable_from = Some(Instant::now() + HANDICAP * has_failed.into());
         let wanted = relay.wanted.clone();
-        if !matches!(self.reachability, Reachability::Reachable) {
+        if relay.port == Port::Listening {
+            self.timed_out.retain(|&other| other != relay.contact.id);
+        }
+        if relay.port != Port::Spare && !matches!(self.reachability, Reachability::Reachable) {
             let candidate = NewExternalAddrCandidate { addr: &multiaddr(at) };
             swarm.behaviour_mut().circuits.on_swarm_event(FromSwarm::NewExternalAddrCandidate(candidate));
         }
@@ -231,7 +251,15 @@ impl Reach {
         if let Some(relayed_peer) = self.relayed_peer() {
             relayed_peer.reservation.take_if(|reservation| reservation.connection == connection);
         }
-        self.relays.remove(&connection).map(|relay| (relay.contact.id, relay.wanted))
+        let relay = self.relays.remove(&connection)?;
+        if relay.port == Port::Listening
+            && relay.usable_from.is_none()
+            && relay.dialed.elapsed() >= LATE_IN_A_DIAL
+        {
+            self.timed_out.push_front(relay.contact.id);
+            self.timed_out.truncate(MOST_TIMED_OUT);
+        }
+        Some((relay.contact.id, relay.wanted))
     }
 
     /// A relay has answered a request for a reservation, or has failed to.
@@ -267,6 +295,7 @@ impl Reach {
             .values()
             .filter_map(|dialed| dialed.relay)
             .for_each(|relay| wire.keep_connection(relay));
+        self.use_spare_ports(swarm);
         let mut late = Vec::new();
         for relay in self.relays.values_mut().filter(|relay| relay.dialed.elapsed() >= DETOUR_AFTER) {
             let from = std::mem::replace(&mut relay.detoured, relay.wanted.len());
@@ -288,6 +317,8 @@ impl Reach {
             return;
         };
         wire.keep_connection(*connection);
+        let spare =
+            self.relays.get(connection).filter(|it| it.port == Port::Spare).map(|it| it.contact.clone());
         match due {
             None => {}
             Some(Due::Renew) => {
@@ -295,22 +326,57 @@ impl Reach {
             }
             Some(Due::Leave) => self.give_up_reservation(),
         }
+        // Holes can be punched only while the router keeps a place for the listening port.
+        if let Some(connection) = spare.and_then(|relay| self.connect(swarm, relay)) {
+            wire.keep_connection(connection);
+        }
+    }
+
+    /// Goes round each dial from the listening port that is about to time out again.
+    fn use_spare_ports(&mut self, swarm: &mut Swarm<Behaviour>) {
+        let stuck = self.relays.iter().filter(|(_, it)| {
+            (it.port, it.usable_from) == (Port::Listening, None)
+                && it.dialed.elapsed() >= DETOUR_AFTER
+                && self.timed_out.contains(&it.contact.id)
+        });
+        for (stuck, contact) in Vec::from_iter(stuck.map(|(&id, it)| (id, it.contact.clone()))) {
+            let spare = self.relays.iter().find(|(_, it)| it.port == Port::Spare && it.contact == contact);
+            match spare.map(|(&id, it)| (id, it.usable_from)) {
+                None => drop(self.dial_relay(swarm, contact, Port::Spare)),
+                Some((_, None)) => {}
+                Some((spare, Some(_))) => {
+                    if let [Some(stuck), Some(spare)] = self.relays.get_disjoint_mut([&stuck, &spare]) {
+                        spare.wanted.append(&mut stuck.wanted);
+                    }
+                    self.open_circuits(swarm, spare);
+                }
+            }
+        }
     }
 
     /// Makes a dedicated connection to a relay, from this node's listening port, even if there is another to that
     /// peer.
     fn connect(&mut self, swarm: &mut Swarm<Behaviour>, contact: Contact) -> Option<ConnectionId> {
         if let Some((&connection, _)) =
-            self.relays.iter().find(|(_, it)| it.contact == contact && !it.is_portless)
+            self.relays.iter().find(|(_, it)| it.contact == contact && it.port == Port::Listening)
         {
             return Some(connection);
         }
         if let Reachability::Client { has_port: has_port @ false } = &mut self.reachability {
             *has_port = listen_towards(swarm, &contact);
         }
+        self.dial_relay(swarm, contact, Port::Listening)
+    }
+
+    fn dial_relay(
+        &mut self,
+        swarm: &mut Swarm<Behaviour>,
+        contact: Contact,
+        port: Port,
+    ) -> Option<ConnectionId> {
         let dial = dial(contact.id, dialable(&contact.address)?);
         let connection = dial.connection_id();
-        swarm.behaviour_mut().circuits.claim(connection);
+        swarm.behaviour_mut().circuits.claim(connection, port == Port::Listening);
         swarm.dial(dial).ok()?;
         self.relays.insert(
             connection,
@@ -320,7 +386,7 @@ impl Reach {
                 wanted: Vec::new(),
                 detoured: 0,
                 dialed: Instant::now(),
-                is_portless: false,
+                port,
             },
         );
         Some(connection)
