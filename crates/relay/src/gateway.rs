@@ -160,9 +160,9 @@ async fn become_member(node: &mut NodeOptions, listen: Option<SocketAddr>) -> an
     Ok(member)
 }
 
-async fn remember_peers(member: Peer, mut memory: Memory) {
+async fn remember_peers(member: Peer, memory: Memory) {
     while let Some(report) = member.monitor().report().await {
-        memory.remember(&report.acquaintances);
+        memory.remember(report.acquaintances).await;
         tokio::time::sleep(REVIEW_EVERY).await;
     }
     std::future::pending().await

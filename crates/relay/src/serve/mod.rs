@@ -237,7 +237,7 @@ async fn follow(
     mut fetches: Fetches,
     mut signals: StopSignals,
     mut contribution: Contribution,
-    mut memory: Memory,
+    memory: Memory,
     key: Option<SwarmKey>,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -261,7 +261,7 @@ async fn follow(
             },
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
-                memory.remember(&report.acquaintances);
+                memory.remember(report.acquaintances.clone()).await;
                 relayed.update(&report.advert, key, output).await?;
                 contribution.update(report)?;
             }

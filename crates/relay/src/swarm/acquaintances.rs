@@ -2,24 +2,33 @@
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 use std::{fs, io};
 
+use relay_disk::Readers;
 use relay_net::{JoinAddress, peer_name};
 
 /// All are dialed at once when they are needed.
 const MOST: usize = 64;
 
 /// A folder with a file for each peer, so that volunteers who share it add to each other's memory and never
-/// overwrite it. It is only a hint: a file that is lost or torn costs no more.
-#[derive(Default)]
+/// overwrite it. Once the founder is gone it is the only way back, so it must outlast a power cut.
+#[derive(Clone, Default)]
 pub struct Acquaintances {
     folder: Option<PathBuf>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
     saved: Vec<JoinAddress>,
+    has_warned: bool,
 }
 
 impl Acquaintances {
     pub fn new(folder: PathBuf) -> Acquaintances {
-        Acquaintances { folder: Some(folder), saved: Vec::new() }
+        Acquaintances { folder: Some(folder), ..Acquaintances::default() }
     }
 
     /// Whether no peer was ever saved here. A torn file counts as one.
@@ -33,25 +42,46 @@ impl Acquaintances {
         files.filter_map(|file| fs::read_to_string(file).ok()?.parse().ok()).take(MOST).collect()
     }
 
-    /// Older ones stay while there is room, so that a short run does not forget a long one's.
-    pub fn update(&mut self, latest: &[JoinAddress]) {
+    /// Older ones stay while there is room, so that a short run does not forget a long one's. It waits for the disk.
+    pub fn update(&self, latest: &[JoinAddress]) {
         let Some(folder) = &self.folder else { return };
-        let new: Vec<_> = latest.iter().take(MOST).filter(|peer| !self.saved.contains(peer)).collect();
+        let mut state = self.state.lock().expect("nothing panics with the lock");
+        let new: Vec<_> = latest.iter().take(MOST).filter(|peer| !state.saved.contains(peer)).collect();
         if !new.is_empty()
             && let Err(error) = save(folder, &new)
         {
-            tracing::warn!("cannot remember peers in {}: {error}", folder.display());
-            self.folder = None;
+            if !std::mem::replace(&mut state.has_warned, true) {
+                tracing::warn!("cannot remember peers in {}: {error}", folder.display());
+            }
+            return;
         }
-        self.saved = latest.to_vec();
+        state.saved = latest.to_vec();
     }
 }
 
 fn save(folder: &Path, peers: &[&JoinAddress]) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
-    for peer in peers.iter().rev() {
-        fs::write(folder.join(peer_name(peer.0.id)), peer.to_string())?;
+    let mut changed = Vec::new();
+    for (name, address) in peers.iter().rev().map(|peer| (peer_name(peer.0.id), peer.to_string())) {
+        let path = folder.join(&name);
+        if relay_disk::holds(&path, address.as_bytes()) {
+            // The date only decides who is forgotten first.
+            let _ = fs::File::options()
+                .append(true)
+                .open(path)
+                .and_then(|file| file.set_modified(SystemTime::now()));
+        } else {
+            changed.push((name, address));
+        }
     }
+    if changed.is_empty() {
+        return Ok(());
+    }
+    relay_disk::create_folder(folder, Readers::Usual)?;
+    relay_disk::replace_many(
+        folder,
+        changed.iter().map(|(name, address)| (name.clone(), address.as_bytes())),
+        Readers::Usual,
+    )?;
     for old in newest_first(folder).iter().skip(MOST) {
         // Another volunteer may have been quicker.
         let _ = fs::remove_file(old);
@@ -81,10 +111,28 @@ mod tests {
     }
 
     #[test]
+    fn a_save_that_failed_is_tried_again_and_none_writes_into_an_old_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let (peers, old, met) = (folder.path().join("peers"), folder.path().join("old"), [someone()]);
+        let acquaintances = Acquaintances::new(peers.clone());
+        fs::write(&peers, "in the way").unwrap();
+        acquaintances.update(&met);
+        fs::remove_file(&peers).unwrap();
+        acquaintances.update(&met);
+        assert_eq!(acquaintances.recall(), met);
+
+        fs::hard_link(peers.join(peer_name(met[0].0.id)), &old).unwrap();
+        let moved = [met[0].to_string().replace("/4001/", "/4002/").parse().unwrap()];
+        acquaintances.update(&moved);
+        assert_eq!(acquaintances.recall(), moved);
+        assert_eq!(fs::read_to_string(old).unwrap(), met[0].to_string());
+    }
+
+    #[test]
     fn volunteers_on_one_machine_do_not_erase_each_other() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Acquaintances::new(folder.path().join("peers"));
-        let (mut first, mut second, met) = (open(), open(), [someone(), someone()]);
+        let (first, second, met) = (open(), open(), [someone(), someone()]);
         first.update(&met[..1]);
         second.update(&met[1..]);
         assert!(met.iter().all(|peer| open().recall().contains(peer)));

@@ -289,7 +289,7 @@ impl Memory {
             listen: self.listen(),
             announce: self.pin.as_ref().and_then(|pin| pin.announce),
         })?;
-        self.remember(&Vec::from_iter(node.named().cloned()));
+        self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
     }
 
@@ -318,9 +318,10 @@ impl Memory {
         }
     }
 
-    pub fn remember(&mut self, peers: &[JoinAddress]) {
-        self.acquaintances.update(peers);
-        self.shared.iter_mut().for_each(|cache| cache.remember(peers));
+    /// Another thread waits for the disk, since this one carries sessions.
+    pub async fn remember(&self, peers: Vec<JoinAddress>) {
+        let all = Vec::from_iter([self].into_iter().chain(&self.shared).map(|it| it.acquaintances.clone()));
+        let _ = tokio::task::spawn_blocking(move || all.iter().for_each(|it| it.update(&peers))).await;
     }
 
     /// Records the swarm of a `client` that was started with `node`, and the peers that it has heard of.
@@ -336,7 +337,7 @@ impl Memory {
         // A relayed peer cannot be joined by.
         peers.retain(|peer| peer.0.address.0.parse::<SocketAddr>().is_ok());
         self.pin(flags, node)?;
-        self.remember(&peers);
+        self.remember(peers).await;
         Ok(())
     }
 
