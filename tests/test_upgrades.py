@@ -8,7 +8,7 @@ import time
 import internet
 import pytest
 from actor import GREETING
-from harness import ENVIRONMENT, PATIENCE, RELAY, until
+from harness import ENVIRONMENT, PATIENCE, RELAY, request, until
 from playwright.sync_api import expect
 from released import ASK, FOUND, RELEASES, at_home, running, unpack
 from test_dashboard import browser, open_chat, type_in  # noqa: F401
@@ -143,3 +143,24 @@ def test_stored_responses_are_whole_on_a_disk_that_is_too_full_to_migrate_them(q
     gateway = quick.gateway()
     until(lambda: not unmigrated(small_disk))
     expect_whole(gateway, old[1])
+
+
+@pytest.mark.parametrize("release", ["4fe21244", "9d86995d"])
+def test_a_release_s_responses_get_checksums_so_that_damage_is_named_and_a_restore_mends_it(release, quick, tmp_path, monkeypatch):
+    stored, folder = unpack(release, tmp_path)["responses"], tmp_path / "gateway/relay/responses"
+    monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "gateway"))
+    gateway = quick.gateway()
+    expect_whole(gateway, stored)
+    until(lambda: all(file.read_bytes().startswith(b'{"blake3"') for file in folder.glob("*.jsonl")))
+    gateway.kill()
+
+    sound = {file: file.read_bytes() for file in folder.glob("*.jsonl")}
+    for file, text in sound.items():
+        file.write_bytes(text.replace(b"assistant", b"assistent"))
+    gateway = quick.gateway()
+    until(lambda: all(file.name in gateway.stderr() for file in sound) and "chunks all stay" in gateway.stderr())
+    for each in stored:
+        assert request(f"{gateway.url}/v1/responses/{each['body']['id']}", headers={"x-api-key": each["key"]}).status == 500
+    for file, text in sound.items():
+        file.write_bytes(text)
+    expect_whole(gateway, stored)

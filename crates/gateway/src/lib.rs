@@ -37,6 +37,7 @@ mod response_ages;
 mod response_store;
 mod schema;
 mod scrape;
+mod seal;
 mod served;
 mod server;
 mod session;

@@ -13,6 +13,10 @@ use relay_disk::Readers;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::seal::{self, Opened};
+
+const SEALED_AS: &str = "ages";
+
 pub struct Ages {
     file: PathBuf,
     /// By the names of the responses' files.
@@ -46,8 +50,7 @@ impl Ages {
     pub fn update(&mut self, names: Vec<String>, uptime: Option<Uptime>) {
         let now = Instant::now();
         let passed = now - std::mem::replace(&mut self.updated, now);
-        let saved = fs::read(&self.file).ok().and_then(|text| serde_json::from_slice(&text).ok());
-        let saved: Saved = saved.unwrap_or_default();
+        let saved = self.read().unwrap_or_default();
         let since_saved =
             uptime.as_ref().zip(saved.at).map_or(Duration::ZERO, |(now, then)| now.since(&then));
         let age = |name: String| {
@@ -62,10 +65,17 @@ impl Ages {
         }
     }
 
+    fn read(&self) -> Option<Saved> {
+        let warn = |error: &_| tracing::warn!(file = %self.file.display(), %error, "the ages of stored responses begin again");
+        let opened = seal::open(SEALED_AS, "at", &fs::read(&self.file).ok()?).inspect_err(warn).ok()?;
+        let (Opened::Sealed(saved) | Opened::Unsealed(saved)) = opened;
+        Some(saved)
+    }
+
     fn save(&self, at: Option<Uptime>) {
         let ages_ms = self.ages.iter().map(|(name, age)| (name.clone(), age.as_millis() as u64)).collect();
-        let text = serde_json::to_vec(&Saved { at, ages_ms }).expect("the keys are strings");
-        if let Err(error) = relay_disk::replace(&self.file, &text, Readers::Owner) {
+        let text = seal::seal(SEALED_AS, &Saved { at, ages_ms });
+        if let Err(error) = relay_disk::replace(&self.file, text.as_bytes(), Readers::Owner) {
             tracing::debug!(file = %self.file.display(), %error, "cannot save the ages of stored responses");
         }
     }
@@ -117,6 +127,21 @@ mod tests {
         let hours = starts.map(|(boot, up)| hours_at(&mut Ages::new(folder.path().join("ages")), boot, up));
         assert_eq!(hours, [0, 5, 5, 6, 6]);
         assert_eq!(Uptime::now().is_some(), cfg!(target_os = "linux"));
+    }
+
+    #[test]
+    fn no_flipped_bit_makes_a_response_older_and_an_earlier_release_s_ages_count() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("ages");
+        fs::write(&file, r#"{"at":null,"ages_ms":{"a":18000000}}"#).unwrap();
+        assert_eq!(hours_at(&mut Ages::new(file.clone()), "first", 900), 5);
+        let sound = fs::read(&file).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&file, bytes).unwrap();
+            assert!(Ages::new(file.clone()).read().is_none(), "bit {bit}");
+        }
     }
 
     #[cfg(target_os = "linux")]

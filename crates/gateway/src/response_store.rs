@@ -4,6 +4,8 @@
 //! the disk once, in [`chunks`]. Nothing but their ages and the sum of their sizes is in memory. Every method waits for the disk.
 
 mod chunks;
+#[cfg(test)]
+mod damage_tests;
 mod folder;
 mod quota;
 mod record;
@@ -183,6 +185,10 @@ impl ResponseStore {
         charge: Option<&Charge>,
     ) -> Result<Option<Vec<u8>>, ApiError> {
         let Some((folder, key)) = self.find(owner, id) else { return Ok(None) };
+        let unreadable = |error: io::Error| {
+            folder.warn_of(key, &error);
+            unreadable(error)
+        };
         let Some(mut record) = Record::open(&folder.file(key)).map_err(unreadable)? else { return Ok(None) };
         if let Some(charge) = charge {
             charge.add(record.most_bytes(part).map_err(unreadable)?)?;

@@ -93,7 +93,7 @@ impl Chunks {
         let mut text = Vec::new();
         self.append(&recipe.chunks, &mut text)?;
         text.extend(recipe.tail.as_bytes());
-        if text.len() == recipe.bytes { Ok(text) } else { Err(io::Error::other("its file is damaged")) }
+        if text.len() == recipe.bytes { Ok(text) } else { Err(crate::seal::damaged()) }
     }
 
     /// Adds to `needed` the chunks that `recipe` rests on.
@@ -137,7 +137,10 @@ impl Chunks {
             Ok(_) => "it is damaged".into(),
             Err(error) => error.to_string(),
         };
-        Err(io::Error::other(format!("its chunk {}: {problem}", String::from(name))))
+        Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("its chunk {}: {problem}", String::from(name)),
+        ))
     }
 
     fn path(&self, name: Name) -> PathBuf {

@@ -14,7 +14,8 @@ use relay_disk::{Draft, Readers};
 
 use super::Owner;
 use super::chunks::{Chunks, Name, Unsaved};
-use super::record::{Part, Recipes, Record, is_missing};
+use super::record::{Recipes, Record, is_missing};
+use crate::seal::seal;
 
 pub struct Folder {
     pub path: PathBuf,
@@ -62,7 +63,7 @@ impl Folder {
         Ok(listing)
     }
 
-    /// Saves a response's [parts](Part), unless `admit` objects to its file's length and the number of new chunks.
+    /// Saves a response's [parts](super::record::Part), unless `admit` objects to its file's length and the number of new chunks.
     /// An error may leave spare ones.
     pub fn create(
         &self,
@@ -71,7 +72,7 @@ impl Folder {
         admit: impl FnOnce(usize, usize) -> io::Result<()>,
     ) -> io::Result<()> {
         relay_disk::create_folder(&self.path, Readers::Owner)?;
-        let (line, all) = cut(parts);
+        let (line, all) = cut(key, parts);
         if all.count() == 0 {
             admit(line.len(), 0)?;
             return relay_disk::create(&self.file(key), line.as_bytes(), Readers::Owner);
@@ -82,25 +83,28 @@ impl Folder {
         self.draft(key, &line, &new)?.create()
     }
 
-    /// Cuts a [whole](Record::Whole) response into chunks. One rename does it, and the file keeps its name and date, and so its age.
+    /// Gives an earlier release's response today's form. One rename does it, and the file keeps its name and date, and so its age.
     pub fn migrate(&self, key: Key) -> io::Result<()> {
-        let Some(mut record @ Record::Whole(_)) = Record::open(&self.file(key))? else { return Ok(()) };
-        let [output, input, body] = [Part::Output, Part::Input, Part::Body].map(|part| {
-            String::from_utf8(record.text(part, &self.chunks(key.owner))?).map_err(io::Error::other)
-        });
+        let Some(mut record) = self.unmigrated(key)? else { return Ok(()) };
+        let (line, all) = cut(key, record.texts(&self.chunks(key.owner))?.each_ref().map(String::as_str));
         drop(record);
-        let (line, all) = cut([&output?, &input?, &body?]);
-        let _no_sweep = self.lock_out_sweeps()?;
-        // This fails if the response has been deleted since it was read.
+        let _alone = self.lock_out_writers()?;
+        // Another gateway may have deleted it by now, or migrated it, after which it is deleted without the lock.
+        if self.unmigrated(key)?.is_none() {
+            return Ok(());
+        }
         let date = fs::metadata(self.file(key))?.modified()?;
         self.draft(key, &line, &self.chunks(key.owner).lacking(all))?.dated(date).replace()
+    }
+
+    fn unmigrated(&self, key: Key) -> io::Result<Option<Record>> {
+        Ok(Record::open(&self.file(key))?.filter(|record| !matches!(record, Record::Sealed(_))))
     }
 
     /// Leaves its chunks to a sweep.
     pub fn remove(&self, key: Key) -> io::Result<()> {
         // Its migration must not bring it back. Where the disk is too full for the lock, none can be under way.
-        let is_whole = matches!(Record::open(&self.file(key)), Ok(Some(Record::Whole(_))));
-        let _alone = is_whole.then(|| self.lock_out_writers());
+        let _alone = matches!(self.unmigrated(key), Ok(Some(_))).then(|| self.lock_out_writers());
         relay_disk::remove(&self.file(key))
     }
 
@@ -133,8 +137,12 @@ impl Folder {
             let Some(names) = needed.get_mut(&key.owner).filter(|_| !seen.contains(&key)) else { continue };
             let (file, chunks) = (self.file(key), self.chunks(key.owner));
             let marked = Record::open(&file).and_then(|record| {
+                let Some(mut record) = record else { return Ok(()) };
+                if !matches!(record, Record::Sealed(_)) {
+                    record.texts(&chunks)?;
+                }
                 // A whole one is not `seen`, since it may yet be migrated.
-                let Some(Record::Chunked(recipes)) = record else { return Ok(()) };
+                let (Record::Sealed(recipes) | Record::Unsealed(recipes)) = record else { return Ok(()) };
                 seen.insert(key);
                 recipes.parts.iter().try_for_each(|recipe| chunks.mark(recipe, names))
             });
@@ -147,6 +155,11 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// Names a response that cannot be read, so that the operator can restore it.
+    pub fn warn_of(&self, key: Key, error: &io::Error) {
+        tracing::warn!(file = %self.file(key).display(), %error, "a stored response cannot be read");
     }
 
     /// Whether the response is known not to be there.
@@ -192,10 +205,10 @@ impl Key {
 }
 
 /// The text of a response's own file, and the chunks that it names.
-fn cut(parts: [&str; 3]) -> (String, Unsaved) {
+fn cut(key: Key, parts: [&str; 3]) -> (String, Unsaved) {
     let mut chunks = Unsaved::default();
     let recipes = Recipes { parts: parts.map(|text| chunks.cut(text)) };
-    (serde_json::to_string(&recipes).expect("it is plain data") + "\n", chunks)
+    (seal(&key.file_name(), &recipes), chunks)
 }
 
 fn owner_of(name: &str) -> Option<Owner> {

@@ -1,6 +1,7 @@
 //! What the store does unasked: responses expire, older ones are migrated, and spare chunks go.
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 use std::{fs, mem};
@@ -72,6 +73,9 @@ impl ResponseStore {
             |key| folder.migrate(key).err().filter(|_| !folder.lacks(key)).map(|error| (key, error));
         let failures =
             Vec::from_iter(folder.list().unwrap_or_default().responses.into_iter().filter_map(migrate));
+        for (key, error) in failures.iter().filter(|(_, error)| error.kind() == ErrorKind::InvalidData) {
+            folder.warn_of(*key, error);
+        }
         if let Some((key, error)) = failures.first() {
             let (count, first) = (failures.len(), folder.file(*key));
             tracing::warn!(count, first = %first.display(), %error, "some stored responses are left as they are");
