@@ -94,3 +94,16 @@ def test_a_crowd_that_takes_all_room_shuts_no_other_key_out_even_as_a_peer_dies(
         finally:
             is_over.set()
             gateway.kill()
+
+
+def test_a_key_is_removed_and_another_added_though_the_file_never_stops_changing(swarm, keys):
+    swarm.serve("0..8")
+    gateway = swarm.gateway(f"--keys-file {keys}")
+
+    def statuses_after_another_change():
+        keys.with_suffix(".new").write_text(f"[bob]\nkey = 'b'\n[cy]\nkey = 'c'\n[new]\nkey = '{os.urandom(8).hex()}'\n")
+        keys.with_suffix(".new").replace(keys)
+        assert get(gateway, "/v1/models", "b").status == 200
+        return [get(gateway, "/v1/models", key).status for key in "ac"]
+
+    until(lambda: statuses_after_another_change() == [401, 200], within=10)

@@ -16,7 +16,7 @@ pub use self::file::KeysFile;
 pub use self::usage::Account;
 use crate::options::Options;
 
-/// A change counts once it has been read twice, so a file that an editor is still writing shuts nobody out.
+/// A change to an entry counts once it has been read twice, so a file that an editor is still writing shuts nobody out.
 const READ_EVERY: Duration = Duration::from_millis(400);
 
 pub struct Keys {
@@ -74,7 +74,7 @@ impl Keys {
     /// Keeps to the file, if there is one.
     pub async fn follow_file(self: Arc<Keys>) {
         let Some(KeysFile { path, entries }) = self.file.clone() else { return };
-        let (mut settled, mut last) = (Ok(entries.clone()), Ok(entries));
+        let (mut in_force, mut last, mut told) = (entries.clone(), Ok(entries), None);
         loop {
             tokio::time::sleep(READ_EVERY).await;
             let to_read = path.clone();
@@ -82,14 +82,21 @@ impl Keys {
                 return;
             };
             let read = read.map(|file| file.entries).map_err(|error| error.to_string());
-            if read == last && read != settled {
-                match &read {
-                    Ok(entries) => self.replace(entries),
-                    Err(error) => tracing::warn!("{}: {error}; the keys stay as they were", path.display()),
+            match (&last, &read) {
+                (Ok(last), Ok(read)) => {
+                    let settled = settle(&in_force, last, read);
+                    if settled != in_force {
+                        self.replace(&settled);
+                    }
+                    (in_force, told) = (settled, None);
                 }
-                self.is_stale.store(read.is_err(), Relaxed);
-                settled = last;
+                (Err(_), Err(error)) if told.as_ref() != Some(error) => {
+                    tracing::warn!("{}: {error}; the keys stay as they were", path.display());
+                    told = Some(error.clone());
+                }
+                _ => {}
             }
+            self.is_stale.store(told.is_some(), Relaxed);
             last = read;
         }
     }
@@ -103,4 +110,13 @@ impl Keys {
             accounts.insert(blake3::hash(key.as_bytes()), account);
         }
     }
+}
+
+/// The entries on which two readings agree, and those `in_force` whose keys one of them still has.
+fn settle(in_force: &[Entry], last: &[Entry], read: &[Entry]) -> Vec<Entry> {
+    let [mut settled, last, read] =
+        [in_force, last, read].map(|entries| BTreeMap::from_iter(entries.iter().map(|it| (&it.key, it))));
+    settled.retain(|key, _| last.contains_key(key) || read.contains_key(key));
+    settled.extend(read.into_iter().filter(|(key, entry)| last.get(key) == Some(entry)));
+    settled.into_values().cloned().collect()
 }
