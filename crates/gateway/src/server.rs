@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -92,13 +93,15 @@ impl Connections {
 
 async fn answer(stream: TcpStream, router: Router, standing: Standing, stopping: CancellationToken) {
     let socket = Socket::new(stream);
-    converse(&socket, router, standing, stopping).await;
-    socket.close().await;
+    converse(&socket, router, standing, &stopping).await;
+    socket.close(&stopping).await;
 }
 
-async fn converse(socket: &Socket, router: Router, standing: Standing, stopping: CancellationToken) {
+async fn converse(socket: &Socket, router: Router, standing: Standing, stopping: &CancellationToken) {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request| {
+    let service = service_fn(move |mut request: Request<_>| {
+        // In HTTP/1.0, which nginx speaks by default, a close is the normal end of a body. Only a reset says that it is not whole.
+        socket.set_resets(request.version() == Version::HTTP_10);
         request.extensions_mut().insert(standing.clone());
         router.call(request)
     });
@@ -109,7 +112,12 @@ async fn converse(socket: &Socket, router: Router, standing: Standing, stopping:
     loop {
         tokio::select! {
             biased;
-            _ = connection.as_mut() => return,
+            end = connection.as_mut() => {
+                if end.is_ok() {
+                    socket.set_resets(false);
+                }
+                return;
+            }
             () = stopping.cancelled(), if !is_last_answer => {}
             seen = socket.watch() => match seen {
                 Seen::HangUp => return,

@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Sleep, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 /// A caller who takes nothing for this long loses its connection, and with it its chain and its part of the budget.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -20,11 +22,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS_UNTIL_IGNORED: u32 = 4;
 /// With this much unread the receive window may close, and word of a hang-up would wait behind the rest for ever.
 const MOST_UNREAD_BYTES: usize = 16 << 10;
+/// After the last answer, a caller who is silent for this long has sent all of its request.
+const LINGERING_SILENCE: Duration = Duration::from_secs(1);
+/// As in nginx.
+const LONGEST_LINGERING: Duration = Duration::from_secs(30);
 
 pub struct Socket {
     stream: TcpStream,
     was_read: AtomicBool,
     is_discarding: AtomicBool,
+    resets: AtomicBool,
 }
 
 /// What [`Socket::watch`] has seen.
@@ -45,7 +52,7 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         // A token must not wait for the one before it to be acknowledged.
         let _ = stream.set_nodelay(true);
-        Socket { stream, was_read: false.into(), is_discarding: false.into() }
+        Socket { stream, was_read: false.into(), is_discarding: false.into(), resets: false.into() }
     }
 
     pub fn io(&self) -> Io<'_> {
@@ -71,9 +78,24 @@ impl Socket {
         Seen::HangUp
     }
 
-    /// Says that nothing more will come. A bare drop would reset the connection instead, if there is unread input.
-    pub async fn close(mut self) {
-        let _ = self.stream.shutdown().await;
+    /// While this is set, the connection ends with a reset, even if the process is killed.
+    pub fn set_resets(&self, resets: bool) {
+        if self.resets.swap(resets, Relaxed) != resets {
+            let _ = SockRef::from(&self.stream).set_linger(resets.then_some(Duration::ZERO));
+        }
+    }
+
+    /// Says that nothing more will come, and discards what is still being sent. Unread input would reset the connection, and a
+    /// caller who writes a whole request before it reads would never see why that was refused.
+    pub async fn close(mut self, stopping: &CancellationToken) {
+        if self.resets.load(Relaxed) || self.stream.shutdown().await.is_err() {
+            return;
+        }
+        let discard = async {
+            let mut bytes = vec![0; MOST_UNREAD_BYTES];
+            while let Ok(Ok(1..)) = timeout(LINGERING_SILENCE, self.stream.read(&mut bytes)).await {}
+        };
+        stopping.run_until_cancelled(timeout(LONGEST_LINGERING, discard)).await;
     }
 
     fn has_backlog(&self) -> bool {
@@ -89,7 +111,7 @@ impl AsyncRead for Io<'_> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Socket { stream, was_read, is_discarding } = self.socket;
+        let Socket { stream, was_read, is_discarding, .. } = self.socket;
         was_read.store(true, Relaxed);
         while !is_discarding.load(Relaxed) {
             ready!(stream.poll_read_ready(cx))?;
