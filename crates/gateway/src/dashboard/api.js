@@ -1,13 +1,20 @@
 // Calls to the gateway.
 
+/** For what the gateway answers by itself. */
+const PATIENCE_MS = 10_000;
+
 export function useKey(key) {
   sessionStorage.setItem("key", key);
 }
 
+export const hasKey = () => Boolean(sessionStorage.getItem("key"));
+
 /** Throws the gateway's own message, with its `code`, unless all went well. */
 export async function call(path, options = {}) {
-  const key = sessionStorage.getItem("key");
-  const response = await fetch(path, { ...options, headers: key ? { authorization: `Bearer ${key}` } : {} });
+  // A header takes no other letters, and no key has any.
+  const key = sessionStorage.getItem("key")?.replace(/[^\t -~]/g, "\xff");
+  const headers = key ? { authorization: `Bearer ${key}` } : {};
+  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS), ...options, headers });
   if (!response.ok) throw failure(await response.json());
   return response;
 }

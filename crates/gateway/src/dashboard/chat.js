@@ -4,7 +4,7 @@ import { stream } from "./api.js";
 import { $, html, write } from "./draw.js";
 import * as history from "./history.js";
 import { Run } from "./session.js";
-import { AnswerTurn, questionTurn } from "./turn.js";
+import { AnswerTurn, NOTES, editedIn, isLeftOut, questionTurn } from "./turn.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
 const TOKENS_OF_NOISE = 16000;
@@ -14,6 +14,19 @@ let model, page;
 let chat = newChat();
 /** Stops the answer that is coming. */
 let running = null;
+/** An edited question that is saved nowhere until its answer has begun. */
+let rewording = "";
+/** The conversations that this page has deleted, oldest first. */
+const deleted = [];
+
+form.prompt.value = sessionStorage.getItem("draft") ?? form.prompt.value;
+addEventListener("pagehide", () => {
+  const isBegun = running && hasWords(chat.messages.at(-1));
+  if (isBegun) save();
+  rescue(...editedIn($("#talk")), isBegun ? "" : rewording);
+  sessionStorage.removeItem("draft");
+  if (form.prompt.value) sessionStorage.setItem("draft", form.prompt.value);
+});
 
 /** Makes the prompt box work. `Run` says what `page` is. */
 export function offerChat(picture, callbacks) {
@@ -23,7 +36,7 @@ export function offerChat(picture, callbacks) {
   if (model.chats) {
     write($("#try h2"), "Chat");
     chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
-    if (chat.messages.length > 0) form.prompt.value = "";
+    if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
     form.tokens.value = Math.min(TOKENS_OF_NOISE, Math.ceil(Math.min(model.context, cache) / 2));
@@ -35,10 +48,18 @@ export function offerChat(picture, callbacks) {
   $("#chats").onchange = ({ target }) => open(find(target.value) ?? newChat());
   $("#forget").onclick = () => {
     history.forget(chat.id);
+    deleted.push({ ...chat, id: "" });
     open(newChat());
   };
-  // Without this, Stop would do nothing while the box is empty.
-  $("#run").onclick = (event) => running && (event.preventDefault(), running.abort());
+  $("#undo").onclick = () => {
+    open(deleted.pop());
+    save().then(showControls);
+  };
+  $("#run").onclick = (event) => {
+    // The button has changed its meaning by the second click of a double one.
+    if (running || event.detail > 1) event.preventDefault();
+    if (event.detail < 2) running?.abort();
+  };
   form.onsubmit = (event) => {
     event.preventDefault();
     if (running || !form.prompt.value.trim()) return;
@@ -52,7 +73,6 @@ export function offerChat(picture, callbacks) {
     event.preventDefault();
     if (!running) form.requestSubmit();
   };
-  addEventListener("pagehide", () => running && hasWords(chat.messages.at(-1)) && save());
   history.watch((theirs) => {
     const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;
     if (theirs?.follows && theirs.follows === chat.id && !hasOwnWork) open(theirs);
@@ -68,7 +88,14 @@ function newChat() {
 const find = (wanted) => history.saved().find(({ id }) => id === wanted);
 const hasWords = ({ role, content, reasoning_content }) => role === "assistant" && Boolean(content || reasoning_content);
 
+/** Adds typed `texts` that would otherwise be lost to the prompt box. */
+function rescue(...texts) {
+  const all = new Set([form.prompt.value, ...texts].filter(Boolean));
+  if (texts.some(Boolean)) form.prompt.value = [...all].join("\n\n");
+}
+
 function open(next) {
+  rescue(...editedIn($("#talk")));
   chat = next;
   sessionStorage.setItem("chat", chat.id);
   for (const part of ["#talk", "#story", "#progress", "#unsaved"]) $(part).replaceChildren();
@@ -98,12 +125,15 @@ async function ask(content, index) {
   const [before, cut] = [chat, chat.messages.slice(index)];
   const isBranch = model.chats && (cut.length > 2 || cut.some(hasWords));
   chat = { id: isBranch ? "" : before.id, messages: [...before.messages.slice(0, index), { role: "user", content }] };
-  [...$("#talk").children].slice(index).forEach((turn) => turn.remove());
+  rewording = isBranch && content !== cut[0].content ? content : "";
+  for (const turn of [...$("#talk").children].slice(index)) {
+    rescue(...editedIn(turn).filter((text) => text !== content));
+    turn.remove();
+  }
   show(index);
-  // A question that got no answer is left out.
-  const isAnswered = (_, at, all) => at === index || all[at | 1].content;
-  const messages = chat.messages.filter(isAnswered).map(({ note, repairs, unverified, ...message }) => message);
-  chat.messages.push({ role: "assistant", content: "", reasoning_content: "" });
+  const isSent = (_, at, all) => at === index || !isLeftOut(all[at | 1]);
+  const messages = chat.messages.filter(isSent).map(({ note, repairs, unverified, ...message }) => message);
+  chat.messages.push({ role: "assistant", content: "", reasoning_content: "", note: NOTES.unfinished });
   const turn = show(index + 1);
   if (!isBranch) save();
   showControls();
@@ -123,8 +153,9 @@ async function ask(content, index) {
     open(before);
     $("#story").append(...story);
     write($("#unsaved"), warning);
-    if (content !== cut[0].content) form.prompt.value ||= content;
+    rescue(rewording);
   }
+  rewording = "";
   showControls();
 }
 
@@ -134,7 +165,8 @@ function showControls() {
   $("#chats").replaceChildren(...[chat, ...others.filter(({ id }) => id !== chat.id)].map(titled));
   $("#chats").hidden = others.length === 0;
   $("#clear").hidden = $("#forget").hidden = !model.chats || chat.messages.length === 0;
-  for (const control of ["#chats", "#clear", "#forget"]) $(control).disabled = Boolean(running);
+  $("#undo").hidden = deleted.length === 0;
+  for (const control of ["#chats", "#clear", "#forget", "#undo"]) $(control).disabled = Boolean(running);
   $("#talk").classList.toggle("busy", Boolean(running));
   write($("#run"), running ? "Stop" : model.chats ? "Send" : "Run");
 }

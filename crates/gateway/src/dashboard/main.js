@@ -1,6 +1,6 @@
 // Polls the gateway's picture of the swarm, and keeps the page true to it.
 
-import { call, useKey } from "./api.js";
+import { call, hasKey, useKey } from "./api.js";
 import { drawTiles } from "./charts.js";
 import { offerChat } from "./chat.js";
 import { $, bytes, compact, holds, html, keep, load, nameOf, number, set, shortName, span, write } from "./draw.js";
@@ -31,8 +31,9 @@ async function poll() {
   } catch (error) {
     $("#login").hidden = error.code !== "invalid_api_key";
     document.body.classList.add("offline");
+    const locked = hasKey() ? "Locked: wrong key" : "Locked";
     showHealth(
-      error.code === "invalid_api_key" ? "Locked" : error.code ? error.message : "No answer from the gateway",
+      error.code === "invalid_api_key" ? locked : typeof error.code === "string" ? error.message : "No answer from the gateway",
       "bad",
     );
   }
@@ -99,7 +100,8 @@ function drawPeers(peers, hasButtons) {
     /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : (peer.peer + nameOf(peer)).includes(wanted);
   const isHop = ({ peer }) => session.chain.some(([name]) => name === peer);
   const create = ({ peer }) => {
-    const button = html("button", { onclick: () => kill(peer) }, "Kill");
+    // The next row slides under the second click of a double one.
+    const button = html("button", { onclick: ({ detail }) => detail < 2 && kill(peer) }, "Kill");
     const [names, gauge] = [[html("span"), html("small")], [html("span", { className: "gauge" }), html("span")]];
     const cells = [names, [], [], [html("span"), html("small")], gauge, [], [], [], hasButtons ? [button] : []];
     return html("tr", { title: peer }, ...cells.map((content) => html("td", {}, ...content)));
@@ -144,6 +146,11 @@ $("#map").onclick = ({ target }) => {
 $("#login").onsubmit = (event) => {
   event.preventDefault();
   useKey(event.target.key.value);
+};
+// Until the gateway has answered, there is nobody to ask.
+$("#ask").onsubmit = (event) => {
+  event.preventDefault();
+  $("#login").key.focus();
 };
 onresize = draw;
 recover().finally(poll);

@@ -1,7 +1,7 @@
 //! An answer's Markdown as HTML. Strangers' peers computed it, so it may neither run nor load anything.
 
 use axum::response::{IntoResponse, Response};
-use pulldown_cmark::{Alignment, Event, Options, Parser, Tag, TagEnd, html};
+use pulldown_cmark::{Alignment, CodeBlockKind, Event, Options, Parser, Tag, TagEnd, html};
 use serde_json::json;
 
 use crate::api::{Answer, Fields};
@@ -50,6 +50,10 @@ fn harmless(event: Event<'_>) -> Event<'_> {
                 id,
             })
         }
+        Event::Start(Tag::HtmlBlock) => Event::Start(Tag::CodeBlock(CodeBlockKind::Indented)),
+        Event::End(TagEnd::HtmlBlock) => Event::End(TagEnd::CodeBlock),
+        // A model means its lines, as in a poem.
+        Event::SoftBreak => Event::HardBreak,
         Event::End(TagEnd::Image) => Event::End(TagEnd::Link),
         // An alignment would be an inline style, which the page's policy forbids.
         Event::Start(Tag::Table(columns)) => Event::Start(Tag::Table(vec![Alignment::None; columns.len()])),

@@ -1,6 +1,7 @@
 // One session, and its story: the chain, stalls and repairs.
 
 import { $, count, following, html, span, time, write } from "./draw.js";
+import { NOTES } from "./turn.js";
 
 /** The session that the map draws. Its state is idle, running, stalled or ended. */
 export const session = { state: "idle", chain: [], replacements: new Set() };
@@ -41,7 +42,7 @@ export class Run {
     } catch (error) {
       if (signal.aborted) this.tell("Stopped");
       else this.tell(`Failed: ${error.message}`, "bad");
-      this.turn.message.note = signal.aborted ? "Stopped" : error.message;
+      this.turn.message.note = signal.aborted ? NOTES.stopped : `Failed: ${error.message}`;
     }
     this.showPace();
     this.change({ state: "ended" });
@@ -87,7 +88,7 @@ export class Run {
     // Tokens can come much faster than frames.
     this.frame ??= requestAnimationFrame(() => this.showPace());
     if (this.sabotages && this.tokens >= KILL_AT_TOKEN) this.sabotage();
-    if (choice.finish_reason === "length" && this.model.chats) this.turn.message.note = "Cut short";
+    if (choice.finish_reason) this.turn.message.note = choice.finish_reason === "length" && this.model.chats ? NOTES.limited : "";
     // The last tokens may have yet to be drawn.
     if (choice.finish_reason) this.turn.drawing.then(() => this.tell(`Done: seed ${seed}, digest ${digest}`, "good"));
   }

@@ -6,6 +6,16 @@ import { count, following, html, write } from "./draw.js";
 /** The rest between two formattings of an answer that is still growing. */
 const FORMAT_REST_MS = 60;
 
+/** The notes of an answer that has not failed. Until it ends it has the first, in case its page is closed. */
+export const NOTES = { unfinished: "Cut off before its end", stopped: "Stopped", limited: "Cut short" };
+
+/** Whether a turn failed with no word of an answer. Its question may be why, so the model is not sent that again. */
+export const isLeftOut = ({ content, note }) => !content && Boolean(note) && !Object.values(NOTES).includes(note);
+
+/** What has been changed in the editors that are open within `element`. */
+export const editedIn = (element) =>
+  [...element.querySelectorAll("textarea")].filter((box) => box.value !== box.defaultValue).map((box) => box.value);
+
 const button = (text, onclick) => html("button", { type: "button", onclick }, text);
 
 /** `resend` is given the question once it has been edited. */
@@ -14,7 +24,7 @@ export function questionTurn({ content }, resend) {
   const show = () =>
     turn.replaceChildren(html("p", { className: "question" }, content), html("footer", {}, button("Edit", edit)));
   const edit = () => {
-    const box = html("textarea", { value: content, rows: 3, ariaLabel: "Your question" });
+    const box = html("textarea", { defaultValue: content, rows: 3, ariaLabel: "Your question" });
     const save = button("Save", () => box.value.trim() && resend(box.value));
     turn.replaceChildren(box, html("footer", {}, button("Cancel", show), save));
     box.focus();
@@ -50,7 +60,8 @@ export class AnswerTurn {
     await this.drawing;
     const { content, note, repairs, unverified } = this.message;
     const doubt = unverified && `Blocks ${unverified} were not verified`;
-    const notes = [repairs && `${count(repairs, "repair")} of its chain`, doubt, note].filter(Boolean).join(" · ");
+    const omission = isLeftOut(this.message) && "The model is not sent this question again";
+    const notes = [repairs && `${count(repairs, "repair")} of its chain`, doubt, note, omission].filter(Boolean).join(" · ");
     const buttons = this.isMarkdown ? [copyButton(() => content), button("Regenerate", regenerate)] : [];
     following(() => this.footer.replaceChildren(...buttons, html("span", {}, notes)));
   }

@@ -1,0 +1,129 @@
+"""The dashboard loses nothing that was typed, and tells the truth when things go wrong."""
+
+import json
+import signal
+
+import pytest
+from actor import GREETING
+from playwright.sync_api import expect
+from test_dashboard import browser, kept, open_chat, page, say, type_in  # noqa: F401
+
+# ruff: noqa: F811
+
+# The next answer gives these chunks, and then stays open until it is stopped.
+STALL = """chunks => {
+    const real = fetch;
+    window.fetch = async (path, options) => {
+        if (!path.endsWith("completions")) return real(path, options);
+        window.fetch = real;
+        return new Response(new ReadableStream({ start(stream) {
+            stream.enqueue(new TextEncoder().encode(chunks));
+            options.signal.onabort = () => stream.error(options.signal.reason);
+        } }));
+    };
+}"""
+
+
+def chunk(text, finish_reason=None):
+    return f"data: {json.dumps({'choices': [{'token_ids': [1], 'delta': {'content': text}, 'finish_reason': finish_reason}]})}\n\n"
+
+
+def button(page, name):
+    return page.get_by_role("button", name=name)
+
+
+def test_an_answer_whose_page_was_left_is_marked_as_cut_and_a_whole_one_is_not(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    page.evaluate(STALL, chunk("Once upon"))
+    page.get_by_label("Prompt").fill("two")
+    button(page, "Send").click()
+    expect(page.locator(".answer").last).to_have_text("Once upon")
+    page.reload()
+    expect(page.locator(".answer")).to_have_text(["".join(GREETING), "Once upon"])
+    expect(page.locator(".turn footer span")).to_have_count(2)
+    assert ["Cut off" in text for text in page.locator(".turn footer span").all_inner_texts()] == [False, True]
+
+
+def test_the_model_is_sent_each_question_that_the_page_does_not_mark_as_left_out(actor, page):
+    open_chat(page, actor.url).evaluate(STALL, "")
+    page.get_by_label("Prompt").fill("My name is Zed")
+    button(page, "Send").dblclick()
+    button(page, "Stop").click()
+    expect(button(page, "Send")).to_be_visible()
+
+    page.route("**/v1/chat/completions", lambda call: call.abort(), times=1)
+    type_in(page, "lost")
+    expect(page.locator(".turn footer").last).to_contain_text("not sent this question again")
+    assert type_in(page, "Who am I?") == [("user", "My name is Zed"), ("assistant", ""), ("user", "Who am I?")]
+    expect(page.locator(".answer").last).to_have_text("".join(GREETING))
+
+
+def test_no_typed_text_is_lost_to_a_failure_a_regeneration_or_a_reload(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    box = page.get_by_label("Prompt")
+    box.fill("draft")
+
+    def edit(text):
+        button(page, "Edit").click()
+        page.get_by_label("Your question").fill(text)
+
+    page.route("**/v1/chat/completions", lambda call: call.abort(), times=1)
+    edit("failed")
+    say(page, button(page, "Save").click)
+    edit("regenerated")
+    say(page, button(page, "Regenerate").click)
+    edit("reloaded")
+    page.reload()
+    expect(page.locator(".question")).to_have_text(["one"])
+    expect(box).to_have_value("draft\n\nfailed\n\nregenerated\n\nreloaded")
+
+
+def test_a_deletion_can_be_undone(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    button(page, "Delete").click()
+    assert kept(page) == []
+    button(page, "Undo").click()
+    page.reload()
+    expect(page.locator(".question, .answer")).to_have_text(["one", "".join(GREETING)])
+
+
+@pytest.mark.parametrize("wrong", ["barley", "s\u0435same", "sesame\u200b"])
+def test_a_locked_page_keeps_the_question_out_of_its_address_and_gives_another_try(swarm, page, wrong):
+    swarm.serve("0..8")
+    page.goto(url := swarm.gateway("--api-key sesame").url + "/")
+    expect(page.locator("#health")).to_have_text("Locked")
+    page.get_by_label("Prompt").fill("a secret")
+    button(page, "Run").click()
+    expect(page.get_by_label("API key")).to_be_focused()
+    for key, health in [(wrong, "Locked: wrong key"), ("sesame", "All 8 blocks are held")]:
+        page.get_by_label("API key").fill(key)
+        button(page, "Unlock").click()
+        expect(page.locator("#health")).to_have_text(health)
+    assert page.url == url and page.get_by_label("Prompt").input_value() == "a secret"
+
+
+def test_the_page_says_that_its_gateway_is_silent(swarm, page):
+    swarm.serve("0..8")
+    gateway = swarm.gateway()
+    page.goto(gateway.url)
+    for health, then in [("All 8 blocks are held", signal.SIGSTOP), ("No answer from the gateway", signal.SIGCONT)]:
+        expect(page.locator("#health")).to_have_text(health)
+        gateway.child.send_signal(then)
+    expect(page.locator("#health")).to_have_text("All 8 blocks are held")
+
+
+def test_the_second_click_of_a_double_one_kills_nobody(swarm, page):
+    page.goto(swarm.up("--peers 3").url)
+    expect(button(page, "Kill")).to_have_count(3)
+    first, last = (row.get_attribute("data-peer") for row in page.locator("#peers tr").all()[::2])
+    with page.expect_request(lambda call: call.method == "DELETE") as call:
+        for peer, clicks in [(first, 2), (last, 1)]:
+            page.locator(f"tr[data-peer='{peer}'] button").dispatch_event("click", {"detail": clicks})
+    assert call.value.url.endswith(last)
+
+
+def test_an_answer_keeps_its_lines(actor, page):
+    text = "Roses\nare red\n\n<ul>\n  <li>a</li>\n</ul>"
+    page.route("**/v1/chat/completions", lambda call: call.fulfill(body=chunk(text, "stop") + "data: [DONE]\n\n"))
+    type_in(open_chat(page, actor.url), "one")
+    assert all(part in page.inner_text(".answer") for part in text.split("\n\n"))
