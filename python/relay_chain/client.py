@@ -7,6 +7,7 @@ import io
 import json
 import os
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Iterable, Mapping
 from functools import cached_property
@@ -33,6 +34,7 @@ from .arguments import (
     take,
 )
 from .interventions import Intervention
+from .proxies import opener_for
 
 Prompt = Union[str, Iterable[int], Iterable[Mapping[str, Any]]]
 Array = NDArray[np.float32]
@@ -78,9 +80,9 @@ class Client:
         refuse_all_but(options, [], "token ids are taken as they are")
         return integers(items, "prompt")
 
-    def detokenize(self, tokens: Iterable[int]) -> str:
+    def detokenize(self, tokens: Iterable[int], *, model: str | None = None) -> str:
         """The text of `tokens`, with control tokens spelt out."""
-        return str(self._json("/detokenize", tokens=integers(tokens, "tokens"))["prompt"])
+        return str(self._json("/detokenize", tokens=integers(tokens, "tokens"), model=model)["prompt"])
 
     @overload
     def generate(self, prompt: Prompt, max_tokens: int | None = ..., *, n: Literal[1] = ..., **options: Any) -> str: ...
@@ -92,14 +94,14 @@ class Client:
         """The text that follows `prompt`, or a list of `n` texts if `n` is over 1.
 
         It has at most 64 tokens, unless `max_tokens` or another name for it, such as `max_new_tokens`, says otherwise.
-        `max_tokens=None` sets no limit.
+        `max_tokens=None` sets no limit. After chat messages the text is the answer, without the model's thoughts.
         """
         refuse(options, ["logprobs", "stream"], "generate() returns only text; use the `openai` package")
         if max_tokens not in (..., None):
             options["max_tokens"] = max_tokens
         elif all(options.get(name) is None for name in LIMITS):
             options |= {"n_predict": -1} if max_tokens is None else {"max_tokens": DEFAULT_TOKENS}
-        texts: list[str] = [choice["text"] for choice in self._complete(prompt, **options)]
+        texts = self._complete(prompt, options)
         return texts if len(texts) > 1 else texts[0]
 
     def score(self, prompt: Prompt, **options: Any) -> Array:
@@ -108,13 +110,17 @@ class Client:
 
     def score_endings(self, prompt: Prompt, endings: Iterable[str | Iterable[int]], **options: Any) -> Array:
         """The log probability of each of `endings` after `prompt`, as `[endings]`. The prompt is computed once."""
-        how = take(dict(options), PROMPT_OPTIONS)
+        how = take(dict(options), [*PROMPT_OPTIONS, "model"])
         tokens = self._read(prompt, options)
+        if not tokens:
+            raise RelayError("`prompt`: this model has no start token, so give at least one token for endings to follow", "bad_input")
 
         def ended(ending: str | Iterable[int]) -> list[int]:
             # Some tokenizers begin a text of its own with a space.
             whole = self.tokenize(prompt + ending, **how) if isinstance(prompt, str) and isinstance(ending, str) else []
-            return whole if whole[: len(tokens)] == tokens else tokens + self.tokenize(ending, add_special_tokens=False)
+            if whole[: len(tokens)] == tokens:
+                return whole
+            return tokens + self.tokenize(ending, add_special_tokens=False, model=how.get("model"))
 
         scores = self._score([ended(ending) for ending in ordered(endings, "endings")], options)
         return np.array([each[len(tokens) - 1 :].sum() for each in scores], dtype=np.float32)
@@ -124,7 +130,8 @@ class Client:
         refuse_sampling(options)
         refuse(options, ["encoding_format"], "embed() returns an array")
         prompts, how = ordered(prompts, "prompts"), take(options, PROMPT_OPTIONS)
-        inputs = [prompt if isinstance(prompt, str) and not how else self.tokenize(prompt, **how) for prompt in prompts]
+        model = options.get("model")
+        inputs = [prompt if isinstance(prompt, str) and not how else self.tokenize(prompt, model=model, **how) for prompt in prompts]
         self._spell_interventions(options, None)
         data = self._json("/v1/embeddings", input=inputs, **options)["data"]
         return np.array([entry["embedding"] for entry in data], dtype=np.float32)
@@ -138,12 +145,13 @@ class Client:
         """
         refuse_sampling(options)
         refuse(options, ["block"], "say `blocks`")
-        tokens, count = self._read(prompt, options), self.model["blocks"]
+        model = self._model_of(options)
+        tokens, count = self._read(prompt, options), model["blocks"]
         is_one = isinstance(plain(blocks), int)
         named = integers([blocks] if is_one else range(count) if blocks is None else blocks, "blocks")
         named = [from_either_end(block, count, "blocks", "block") for block in named]
         rising, parts = sorted(set(named)), []
-        at_once = max(1, STATE_BYTES_AT_ONCE // max(1, 4 * len(tokens) * self.model["width"]))
+        at_once = max(1, STATE_BYTES_AT_ONCE // max(1, 4 * len(tokens) * model["width"]))
         for first in range(0, len(rising), at_once):
             body = {"prompt": tokens, "blocks": rising[first : first + at_once], **options}
             parts.append(np.load(io.BytesIO(self._send("/v1/hidden_states", body))))
@@ -152,16 +160,22 @@ class Client:
             states = states[np.searchsorted(rising, named)]
         return states.squeeze(0) if is_one else states
 
+    def _model_of(self, options: Options) -> dict[str, Any]:
+        """As `model`, for the one that `options` name. A gateway may serve several."""
+        name = options.get("model")
+        return dict(self._json(f"/v1/models/{urllib.parse.quote(name, safe='')}")) if name else self.model
+
     def _read(self, prompt: Prompt, options: Options) -> list[int]:
         """The tokens of `prompt`. It leaves `options` as a request for those needs them."""
-        tokens = self.tokenize(prompt, **take(options, PROMPT_OPTIONS))
+        tokens = self.tokenize(prompt, model=options.get("model"), **take(options, PROMPT_OPTIONS))
         self._spell_interventions(options, len(tokens))
         return tokens
 
     def _spell_interventions(self, options: Options, prompt_length: int | None) -> None:
         if options.get("interventions") is not None:
+            blocks = self._model_of(options)["blocks"]
             options["interventions"] = [
-                item.as_json(self.model["blocks"], prompt_length) if isinstance(item, Intervention) else item
+                item.as_json(blocks, prompt_length) if isinstance(item, Intervention) else item
                 for item in ordered(options["interventions"], "interventions")
             ]
 
@@ -171,12 +185,22 @@ class Client:
         choices = self._json("/v1/completions", prompt=prompts, max_tokens=0, echo=True, logprobs=0, **options)["choices"]
         return [np.array(choice["logprobs"]["token_logprobs"][1:], dtype=np.float32) for choice in choices]
 
-    def _complete(self, prompt: Prompt, **fields: Any) -> Any:
-        tokens = self._read(prompt, fields)
-        return self._json("/v1/completions", prompt=tokens, **fields)["choices"]
+    def _complete(self, prompt: Prompt, options: Options) -> list[str]:
+        items, how = prompt if isinstance(prompt, str) else ordered(prompt, "prompt"), take(dict(options), CHAT_OPTIONS)
+        tokens = self._read(items, options)
+        # An echo, or a prompt that opens no turn, asks for text that is no answer.
+        if items and isinstance(items[0], dict) and not options.get("echo") and (
+            how.get("add_generation_prompt") is not False or how.get("continue_final_message")
+        ):
+            choices = self._json("/v1/chat/completions", messages=items, **how, **options)["choices"]
+            return [choice["message"]["content"] or "" for choice in choices]
+        return [choice["text"] for choice in self._json("/v1/completions", prompt=tokens, **options)["choices"]]
 
     def _json(self, path: str, **fields: Any) -> Any:
-        return json.loads(self._send(path, fields or None))
+        answer = json.loads(self._send(path, fields or None))
+        # A slow answer's header has gone out before its end, and so may name too few.
+        verifying.warn_of(", ".join(f"{start}..{end}" for start, end in answer.get("unverified_blocks", [])))
+        return answer
 
     def _send(self, path: str, body: Options | None) -> bytes:
         if body and path.startswith("/v1/"):
@@ -186,9 +210,10 @@ class Client:
             headers["Authorization"] = f"Bearer {self.api_key}"
         request = urllib.request.Request(self.url + path, json.dumps(body).encode() if body else None, headers)
         try:
-            with urllib.request.urlopen(request) as response:
+            with opener_for(self.url).open(request) as response:
                 refuse_ignored(response.headers.get("Ignored-Fields", ""))
-                verifying.warn_of(response.headers.get("Unverified-Blocks", ""))
+                if response.headers.get_content_type() != "application/json":
+                    verifying.warn_of(response.headers.get("Unverified-Blocks", ""))
                 return bytes(response.read())
         except urllib.error.HTTPError as refusal:
             if refusal.headers.get_content_type() != "application/json":
