@@ -147,6 +147,11 @@ pub enum Event {
     Resumed,
     Done {
         digest: String,
+        /// What was held back from the last tokens, such as half a letter.
+        #[serde(skip_serializing_if = "String::is_empty")]
+        text: String,
+        #[serde(skip_serializing_if = "String::is_empty")]
+        reasoning_content: String,
         #[serde(flatten)]
         trips: Option<Trips>,
     },
@@ -218,7 +223,7 @@ pub fn harmless(text: impl Display) -> String {
 
 /// Writes `value` to stdout at once.
 pub fn json_line(value: &impl Serialize) -> io::Result<()> {
-    write_at_once(format_args!("{}\n", serde_json::to_string(value)?))
+    write_at_once(format_args!("{}\n", relay_gateway::on_one_line(serde_json::to_string(value)?)))
 }
 
 fn write_at_once(text: impl Display) -> io::Result<()> {

@@ -96,7 +96,7 @@ impl Transcript {
 
     /// Ends the display early. Dropping the transcript then cancels the session.
     pub fn interrupt(&mut self) -> io::Result<()> {
-        self.end_tokens()
+        self.end_tokens().map(drop)
     }
 
     /// All that was delivered.
@@ -186,9 +186,14 @@ impl Transcript {
             SessionEvent::Done(digest) => {
                 self.generated.digest = digest;
                 let pace = self.live.as_ref().and_then(Live::pace).map(|pace| format!(", {pace}"));
-                self.end_tokens()?;
+                let Parts { text, thoughts: reasoning_content, .. } = self.end_tokens()?;
                 let trips = self.trips.filter(|_| self.always_tells_trips);
-                self.output.event(&Event::Done { digest: digest.to_string(), trips })?;
+                self.output.event(&Event::Done {
+                    digest: digest.to_string(),
+                    text,
+                    reasoning_content,
+                    trips,
+                })?;
                 let trips = trips.or(self.trips.filter(|all| all.rows > all.trips));
                 let tokens = count(self.generated.tokens.len(), "token");
                 let a_trip = |all: Trips| self.generated.tokens.len() as f32 / all.trips as f32;
@@ -297,9 +302,10 @@ impl Transcript {
         Ok(())
     }
 
-    /// Notes may be hidden or wiped off the screen, so the warning comes after the answer.
-    fn end_tokens(&mut self) -> io::Result<()> {
-        self.show_rest()?;
+    /// Notes may be hidden or wiped off the screen, so the warning comes after the answer. Returns what was held back.
+    fn end_tokens(&mut self) -> io::Result<Parts> {
+        let rest = if self.show != Show::Ids { self.reader.finish() } else { Parts::default() };
+        self.show_rest(&rest)?;
         let unverified = std::mem::take(&mut self.unverified);
         if !unverified.is_empty() && !self.generated.tokens.is_empty() {
             let blocks = listed(&unverified);
@@ -307,11 +313,10 @@ impl Transcript {
                 "blocks {blocks} were not verified, so one peer could have changed this answer"
             ));
         }
-        Ok(())
+        Ok(rest)
     }
 
-    fn show_rest(&mut self) -> io::Result<()> {
-        let rest = if self.show != Show::Ids { self.reader.finish() } else { Parts::default() };
+    fn show_rest(&mut self, rest: &Parts) -> io::Result<()> {
         self.show_thoughts(&rest.thoughts)?;
         self.answer.append(rest.clone());
         if let Some(live) = self.live.take() {

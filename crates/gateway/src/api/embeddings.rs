@@ -1,6 +1,6 @@
 //! OpenAI's `/v1/embeddings`: the model's last hidden states, pooled and scaled to length 1.
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use relay_model::{Model, Pooler, Pooling};
 use relay_protocol::Request;
@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::hidden_states::little_endian;
-use super::{Answer, Fields, order};
+use super::{Answer, Fields, order, slow_answer};
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::session::{Caller, batch};
@@ -26,7 +26,7 @@ type ReadPrompts = fn(&mut Fields, &Model) -> Result<Vec<Vec<u32>>, ApiError>;
 pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
     let prompts = |fields: &mut Fields, model: &Model| order::prompts(fields, "input", model);
-    answer(caller, fields, encoding, prompts, |embeddings, tokens| {
+    answer(caller, fields, encoding, ApiError::envelope, prompts, |embeddings, tokens| {
         let entry =
             |(index, embedding)| json!({"object": "embedding", "index": index, "embedding": embedding});
         let mut answer =
@@ -42,8 +42,9 @@ pub async fn answer(
     caller: Caller,
     mut fields: Fields,
     encoding: Encoding,
+    envelope: fn(&ApiError) -> Value,
     prompts: ReadPrompts,
-    write: impl FnOnce(Vec<Value>, usize) -> Value,
+    write: impl FnOnce(Vec<Value>, usize) -> Value + Send + 'static,
 ) -> Result<Response, ApiError> {
     let model = caller.model().clone();
     let (blocks, width) = (model.info().blocks, model.info().width);
@@ -59,7 +60,7 @@ pub async fn answer(
     let tokens: usize = prompts.iter().map(Vec::len).sum();
     // Each number is summed, and then is either a JSON value or a few bytes of text.
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
-    let (charge, unverified) = (caller.charge.clone(), caller.unverified.clone());
+    let (charge, unverified, asked) = (caller.charge.clone(), caller.unverified.clone(), caller.asked);
     charge.add(prompts.len() * width * number_bytes)?;
     let at_once = caller.charge_taps(order::longest(&prompts), prompts.len(), verify)?;
 
@@ -68,19 +69,22 @@ pub async fn answer(
         let request = Request::tap(prompts[index].clone(), blocks);
         caller.tap(index, Request { interventions: interventions.clone(), ..request }, verify)
     };
-    batch::collect(poolers.len(), at_once, start, |index, activations| {
-        poolers[index].push(&model, &activations);
-        Ok(())
-    })
-    .await?;
+    let answer = async move {
+        batch::collect(poolers.len(), at_once, start, |index, activations| {
+            poolers[index].push(&model, &activations);
+            Ok(())
+        })
+        .await?;
 
-    let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
-    let encode = |embedding: Vec<f32>| match encoding {
-        Encoding::Float => embedding.into(),
-        Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
+        let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
+        let encode = |embedding: Vec<f32>| match encoding {
+            Encoding::Float => embedding.into(),
+            Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
+        };
+        let mut answer = write(embeddings.into_iter().map(encode).collect(), tokens);
+        answer["model"] = model.info().name.as_str().into();
+        unverified.add_to(&mut answer);
+        Ok(Answer::new(&answer, charge).into_response())
     };
-    let mut answer = write(embeddings.into_iter().map(encode).collect(), tokens);
-    answer["model"] = model.info().name.as_str().into();
-    unverified.add_to(&mut answer);
-    Ok(ignored.tell(Answer::new(&answer, charge)))
+    Ok(ignored.tell(slow_answer::keep_alive(answer, asked, || false, envelope).await?))
 }

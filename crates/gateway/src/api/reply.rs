@@ -382,13 +382,13 @@ fn events<R: Reply>(
 
 /// An event with no name.
 pub fn data(value: &Value) -> Event {
-    Event::default().data(value.to_string())
+    Event::default().data(crate::on_one_line(value.to_string()))
 }
 
 /// An event that has `kind` both for its name and for the `type` of its data.
 pub fn typed(kind: &str, mut value: Value) -> Event {
     value["type"] = kind.into();
-    Event::default().event(kind).data(value.to_string())
+    Event::default().event(kind).data(crate::on_one_line(value.to_string()))
 }
 
 /// Adds what it takes to check a whole choice against `relay reference`. These fields are our own.

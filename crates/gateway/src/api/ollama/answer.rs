@@ -31,7 +31,9 @@ pub struct Line(Value);
 
 impl Streamed for Line {
     fn respond(lines: impl Stream<Item = Line> + Send + 'static) -> Response {
-        let lines = lines.map(|Line(json)| Ok::<_, Infallible>(unquote_arguments(&json, ARGUMENTS) + "\n"));
+        let lines = lines.map(|Line(json)| {
+            Ok::<_, Infallible>(crate::on_one_line(unquote_arguments(&json, ARGUMENTS)) + "\n")
+        });
         ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
     }
 }

@@ -12,12 +12,19 @@ use crate::session::Caller;
 
 pub async fn embed(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let (asked, read) = (caller.asked, |fields: &mut Fields, model: &Model| prompts(fields, "input", model));
-    embeddings::answer(caller, fields, Encoding::Float, read, move |embeddings, tokens| {
-        let took = asked.elapsed().as_nanos() as u64;
-        let mut answer = json!({"total_duration": took, "load_duration": 0, "prompt_eval_count": tokens});
-        answer["embeddings"] = embeddings.into();
-        answer
-    })
+    embeddings::answer(
+        caller,
+        fields,
+        Encoding::Float,
+        ApiError::ollama_envelope,
+        read,
+        move |embeddings, tokens| {
+            let took = asked.elapsed().as_nanos() as u64;
+            let mut answer = json!({"total_duration": took, "load_duration": 0, "prompt_eval_count": tokens});
+            answer["embeddings"] = embeddings.into();
+            answer
+        },
+    )
     .await
 }
 
@@ -27,7 +34,7 @@ pub async fn embed_one(caller: Caller, fields: Fields) -> Result<Response, ApiEr
     }
     let read = |fields: &mut Fields, model: &Model| prompts(fields, "prompt", model);
     let write = |mut embeddings: Vec<Value>, _| json!({"embedding": embeddings.pop().unwrap_or(json!([]))});
-    embeddings::answer(caller, fields, Encoding::Float, read, write).await
+    embeddings::answer(caller, fields, Encoding::Float, ApiError::ollama_envelope, read, write).await
 }
 
 fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Result<Vec<Vec<u32>>, ApiError> {
