@@ -155,3 +155,17 @@ def test_a_plan_says_what_is_missing_and_its_spans_are_those_that_peers_take(swa
     whole = plan("92MB", str(short["missing_bytes"]))
     assert (whole["fits"], whole["standbys"], whole["hops"]) == (True, 0, 2) and whole["speed"]["token_ms"] > 30
     assert "It fits, with 1 standby" in run("plan", actor_folder, "1GB,1GB", text=True).stdout
+
+
+def test_a_chat_answers_every_line_that_is_typed_ahead_and_outlasts_a_stray_byte(swarm, request):
+    swarm.serve("0..8")
+    terminal = Terminal("chat", "--join", swarm.join, "--no-history", "--max-tokens", "1")
+    request.addfinalizer(terminal.kill)
+    terminal.until(">>>$")
+    terminal.type("one\rtwo\rthree\r")
+    terminal.until("(?s)>>> one\n.*>>> two\n.*>>> three\n.*>>>$")
+    os.write(terminal.ours, b"caf\xff")
+    terminal.until(">>> caf\ufffd$")
+    terminal.type(" au lait\r")
+    terminal.until("(?s)>>> caf\ufffd au lait\n.*>>>$")
+    assert terminal.text().count("cut short") == 4

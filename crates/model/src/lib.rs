@@ -41,6 +41,7 @@ mod finite;
 mod grammar;
 mod gumbel;
 mod hashed;
+pub mod http;
 mod info;
 mod intervention;
 mod known_answer;

@@ -1,17 +1,13 @@
 //! `relay chat`: a conversation on a terminal.
 
-use std::io::{self, IsTerminal};
-use std::path::PathBuf;
-
 use clap::builder::BoolishValueParser;
 use relay_model::{AnswerFormat, ChatMessage, InputError, Model, Sampling};
 use relay_net::Client;
 use relay_protocol::GenerateError;
-use rustyline::DefaultEditor;
-use rustyline::error::ReadlineError;
 
 use crate::device::DeviceFlag;
-use crate::flags::{self, Generation};
+use crate::flags::Generation;
+use crate::keyboard::Keyboard;
 use crate::output::{Event, Output, count};
 use crate::swarm::{Invited, WAYS_IN};
 use crate::transcript::{Show, Transcript};
@@ -185,41 +181,6 @@ impl Conversation {
             self.messages.drain(self.first_question..self.first_question + 2);
             forgotten += 1;
         }
-    }
-}
-
-/// Lines from stdin: with editing and history on a terminal, and plain from a pipe.
-struct Keyboard {
-    editor: DefaultEditor,
-    is_terminal: bool,
-    history: Option<PathBuf>,
-}
-
-impl Keyboard {
-    fn open(keeps_history: bool) -> rustyline::Result<Keyboard> {
-        let (mut editor, is_terminal) = (DefaultEditor::new()?, io::stdin().is_terminal());
-        let history = (is_terminal && keeps_history).then(|| flags::cache_dir().join("chat-history"));
-        // History is a convenience: a chat goes on without it.
-        if let Some(file) = &history {
-            let _ = std::fs::create_dir_all(flags::cache_dir());
-            let _ = editor.load_history(file);
-        }
-        Ok(Keyboard { editor, is_terminal, history })
-    }
-
-    /// `None` at the end of input. It blocks this thread, while the node runs on another.
-    fn read_line(&mut self) -> rustyline::Result<Option<String>> {
-        let line = match self.editor.readline(if self.is_terminal { ">>> " } else { "" }) {
-            Ok(line) => line,
-            Err(ReadlineError::Interrupted) => String::new(),
-            Err(ReadlineError::Eof) => return Ok(None),
-            Err(error) => return Err(error),
-        };
-        self.editor.add_history_entry(&line)?;
-        if let Some(file) = &self.history {
-            let _ = self.editor.append_history(file);
-        }
-        Ok(Some(line))
     }
 }
 

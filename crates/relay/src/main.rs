@@ -14,6 +14,7 @@ mod flags;
 mod gateway;
 mod generate;
 mod key;
+mod keyboard;
 #[cfg(target_os = "linux")]
 mod lab;
 mod lan;

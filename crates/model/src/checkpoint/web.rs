@@ -2,14 +2,12 @@
 
 use super::fence::Fence;
 use super::rate_limit::{self, Pause};
-use rustls::crypto::ring;
+use crate::http;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 use ureq::http::Response;
-use ureq::tls::TlsConfig;
-use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, Body};
 use url::Url;
 
@@ -71,29 +69,13 @@ impl WebFolder {
     /// The folder at `prefix`, which ends in a slash. `query` is empty, or begins with `?`.
     pub fn new(prefix: String, query: String, token: Option<String>) -> WebFolder {
         let fence = Fence::default();
-        #[allow(
-            deprecated,
-            reason = "Noise links `ring` already, and the other provider is a second large C library"
-        )]
-        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(ring::default_provider().into());
-        let config = Agent::config_builder()
-            .tls_config(tls.build())
-            .http_status_as_error(false)
-            .max_redirects(0)
-            .user_agent(concat!("relay-chain/", env!("CARGO_PKG_VERSION")))
-            .max_idle_connections_per_host(PARALLEL_REQUESTS)
-            .timeout_resolve(Some(PATIENCE))
-            .timeout_connect(Some(PATIENCE))
-            .timeout_recv_response(Some(PATIENCE))
-            .timeout_recv_body(Some(PATIENCE));
-        WebFolder {
-            agent: Agent::with_parts(config.build(), DefaultConnector::new(), fence.clone()),
-            fence,
-            prefix,
-            query,
-            token,
-            pause: Pause::default(),
-        }
+        let agent = http::agent(fence.clone(), |config| {
+            config
+                .max_idle_connections_per_host(PARALLEL_REQUESTS)
+                .timeout_recv_response(Some(PATIENCE))
+                .timeout_recv_body(Some(PATIENCE))
+        });
+        WebFolder { agent, fence, prefix, query, token, pause: Pause::default() }
     }
 
     pub fn open(&self, name: &str) -> io::Result<WebFile> {
@@ -142,7 +124,7 @@ impl WebFolder {
         if let Some(token) = self.token.as_ref().filter(|_| *is_own) {
             request = request.header("authorization", format!("Bearer {token}"));
         }
-        request.call().map_err(|error| match error {
+        request.config().proxy(http::proxy_for(url)).build().call().map_err(|error| match error {
             ureq::Error::Io(error) if error.kind() == ErrorKind::PermissionDenied => Failure::Final(error),
             other => Failure::Passing(io::Error::other(other)),
         })

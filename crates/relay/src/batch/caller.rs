@@ -6,19 +6,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use serde::Deserialize;
+use serde_json::Value;
 use serde_json::value::RawValue;
 use ureq::http::{Method, Response};
-use ureq::tls::TlsConfig;
+use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, http};
 use url::Url;
 
 use super::answers;
+use super::lookout::Lookout;
 use super::requests::{Failure, Request};
 use crate::failure::{BadInput, NoHolder};
 
 /// Between two tries, on average.
 const PAUSE: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// For what the gateway answers by itself. An answer of the swarm's may take any time.
+const GET_TIMEOUT: Duration = Duration::from_secs(15);
 /// Of a request that the swarm has failed, which may be a peer's fault or the request's own.
 const MOST_FAILURES: u32 = 3;
 
@@ -28,6 +31,9 @@ pub struct Caller {
     url: String,
     key: Option<String>,
     stall_timeout: Duration,
+    /// One for each of the gateway's swarms, in their order.
+    models: Vec<String>,
+    lookout: Lookout,
     /// Why the latest try got no answer, if it got none.
     hindrance: Mutex<String>,
 }
@@ -57,22 +63,15 @@ impl Caller {
         stall_timeout: Duration,
         parallel: usize,
     ) -> anyhow::Result<Caller> {
-        #[allow(deprecated, reason = "the other provider is a second large C library")]
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into());
-        let config = Agent::config_builder()
-            .tls_config(tls.build())
-            .http_status_as_error(false)
-            .max_redirects(0)
-            .max_idle_connections(parallel)
-            .max_idle_connections_per_host(parallel)
-            .timeout_connect(Some(CONNECT_TIMEOUT));
-        let (origin, url) = (
-            url.origin().ascii_serialization(),
-            url.as_str().trim_end_matches('/').trim_end_matches("/v1").into(),
-        );
-        let caller =
-            Caller { agent: config.build().into(), url, key, stall_timeout, hindrance: Mutex::default() };
+        let proxy = relay_model::http::proxy_for(url);
+        let through = proxy.as_ref().map(|it| format!(" through the proxy {}:{}", it.host(), it.port()));
+        let origin = url.origin().ascii_serialization() + &through.unwrap_or_default();
+        let agent = relay_model::http::agent(DefaultResolver::default(), |config| {
+            config.proxy(proxy).max_idle_connections(parallel).max_idle_connections_per_host(parallel)
+        });
+        let url = url.as_str().trim_end_matches('/').trim_end_matches("/v1").into();
+        let (models, lookout, hindrance) = Default::default();
+        let caller = Caller { agent, url, key, stall_timeout, models, lookout, hindrance };
         let advice =
             || format!("no gateway answers at {origin}; start `relay gateway`, or name one with --gateway");
         let response = caller.send(Method::GET, "/v1/models", "").with_context(advice)?;
@@ -80,15 +79,49 @@ impl Caller {
         if !response.status().is_success() {
             return Err(anyhow!(message(&response)).context(advice()));
         }
-        Ok(caller)
+        let listed: Value = serde_json::from_slice(response.body()).with_context(advice)?;
+        let models = listed["data"].as_array().into_iter().flatten().filter_map(|model| model["id"].as_str());
+        Ok(Caller { models: models.map(String::from).collect(), ..caller })
     }
 
     pub fn hindrance(&self) -> String {
-        self.hindrance.lock().expect("nothing panics with the lock").clone()
+        self.lookout
+            .missing()
+            .unwrap_or_else(|| self.hindrance.lock().expect("nothing panics with the lock").clone())
+    }
+
+    /// Returns once the gateway, or a holder that a request needs, has been missing for too long.
+    pub fn watch(&self) -> anyhow::Error {
+        self.lookout.watch(self.stall_timeout, |model| {
+            let response =
+                self.health(model).map_err(|error| anyhow!("the gateway does not answer: {error}"))?;
+            match refusal(&response) {
+                Some(Refusal { code, message }) if code == "no_holder" => bail!(NoHolder(message)),
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// That of the swarm which the gateway takes `model` to mean.
+    fn health(&self, model: &str) -> Result<Response<Vec<u8>>, ureq::Error> {
+        let mut swarm = String::new();
+        if self.models.len() > 1 {
+            let name = String::from_iter(model.bytes().map(|byte| format!("%{byte:02X}")));
+            let named = self.send(Method::GET, &format!("/v1/models/{name}"), "")?;
+            let named: Value = serde_json::from_slice(named.body()).unwrap_or_default();
+            if let Some(index @ 1..) = self.models.iter().position(|id| named["id"] == **id) {
+                swarm = format!("/swarms/{}", index + 1);
+            }
+        }
+        self.send(Method::GET, &format!("{swarm}/v1/health"), "")
     }
 
     /// The outer error would befall every request.
     pub fn ask(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
+        self.lookout.during(&request.model, || self.persevere(request))
+    }
+
+    fn persevere(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
         let (mut failures, mut stalled_since) = (0, None);
         loop {
             let response = self.send(Method::POST, &request.url, request.body.get());
@@ -120,6 +153,7 @@ impl Caller {
     }
 
     fn send(&self, method: Method, path: &str, body: &str) -> Result<Response<Vec<u8>>, ureq::Error> {
+        let timeout = (method == Method::GET).then_some(GET_TIMEOUT);
         let mut request = http::Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url))
@@ -128,7 +162,8 @@ impl Caller {
         if let Some(key) = &self.key {
             request = request.header("authorization", format!("Bearer {key}"));
         }
-        let (head, mut body) = self.agent.run(request.body(body)?)?.into_parts();
+        let request = self.agent.configure_request(request.body(body)?).timeout_global(timeout).build();
+        let (head, mut body) = self.agent.run(request)?.into_parts();
         let mut response = Response::from_parts(head, Vec::new());
         match body.as_reader().read_to_end(response.body_mut()) {
             // The gateway breaks a body off after a late failure.

@@ -2,11 +2,12 @@
 
 mod answers;
 mod caller;
+mod lookout;
 mod requests;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -68,11 +69,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     drop(input);
     let (mut progress, mut open) = (Progress::new(lines.len(), output), Vec::new());
     for line in lines {
-        match line.map(|request| (answers.earlier.get(&request.custom_id), request)) {
+        match line.map(|request| (answers.claim(&request), request)) {
             Err(failure) => progress.fail(failure)?,
             Ok((None, request)) => open.push(request),
-            Ok((Some(id), request)) if *id == request.id => progress.bar.inc(1),
-            Ok((Some(_), request)) => progress.fail(request.failure(
+            Ok((Some(true), _)) => progress.bar.inc(1),
+            Ok((Some(false), request)) => progress.fail(request.failure(
                 "another request with its `custom_id` has been answered; delete that answer, or name another file",
                 true,
             ))?,
@@ -81,23 +82,24 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     progress.bar.reset_eta();
     progress.advance(0)?;
 
+    let mut awaited = open.len();
     let (outcomes, mut ignored) = (ask_all(&caller, open, args.parallel.into()), BTreeSet::new());
-    loop {
+    while awaited > 0 {
         progress.redraw(&caller.hindrance());
-        let first = match outcomes.recv_timeout(REDRAW_EVERY) {
-            Ok(outcome) => outcome,
-            Err(RecvTimeoutError::Timeout) => continue,
-            Err(RecvTimeoutError::Disconnected) => return progress.finish(),
+        let Ok(first) = outcomes.recv_timeout(REDRAW_EVERY) else {
+            answers.follow().with_context(cannot_write)?;
+            continue;
         };
         // All that came during the last write share the next.
         let (mut come, mut failures, mut end) = (Vec::new(), Vec::new(), Ok(()));
-        for outcome in outcomes.try_iter().take(args.parallel.into()).chain([first]) {
+        for outcome in [first].into_iter().chain(outcomes.try_iter().take(args.parallel.into())) {
             match outcome {
                 Ok(Ok(answer)) => come.push(answer),
                 Ok(Err(failure)) => failures.push(failure),
                 Err(error) => end = Err(error),
             }
         }
+        awaited -= come.len() + failures.len();
         answers
             .append(&String::from_iter(come.iter().map(|it| it.line.as_str())))
             .with_context(cannot_write)?;
@@ -110,6 +112,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
         end.context("the batch has stopped, and the same command goes on from here")?;
     }
+    answers.finish().with_context(|| format!("{} is not whole", args.answers.display()))?;
+    progress.finish()
 }
 
 type Outcome = anyhow::Result<Result<Answer, Failure>>;
@@ -122,6 +126,8 @@ fn ask_all(caller: &Arc<Caller>, requests: Vec<Request>, parallel: usize) -> Rec
         let next = move || requests.lock().expect("nothing panics with the lock").next();
         std::thread::spawn(move || std::iter::from_fn(next).all(|it| sender.send(caller.ask(&it)).is_ok()));
     }
+    let caller = caller.clone();
+    std::thread::spawn(move || sender.send(Err(caller.watch())).is_ok());
     outcomes
 }
 

@@ -1,6 +1,6 @@
 //! The input file, in OpenAI's batch format.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -16,7 +16,11 @@ pub struct Request {
     pub custom_id: String,
     /// Follows from all else that the line says, so an answer shows which request it is to.
     pub id: String,
+    /// The `id` in the answers of earlier releases, which is blind to the order of keys and to the last digits of long numbers.
+    loose_id: String,
     pub url: String,
+    /// Empty if it names none.
+    pub model: String,
     /// As it was written, since a `Value` would round long numbers.
     pub body: Box<RawValue>,
 }
@@ -39,6 +43,10 @@ struct Line {
 }
 
 impl Request {
+    pub fn is_answered_by(&self, id: &str) -> bool {
+        id == self.id || id == self.loose_id
+    }
+
     pub fn failure(&self, message: impl ToString, is_bad_input: bool) -> Failure {
         Failure {
             line: self.line,
@@ -85,6 +93,28 @@ fn parse(bytes: &[u8], line: usize) -> Result<Request, String> {
         return Err("a batch cannot `stream`; leave that out".into());
     }
     json.sort_all_objects();
-    let hash = blake3::hash(json!([custom_id, url, json["body"]]).to_string().as_bytes());
-    Ok(Request { line, custom_id, id: format!("batch_req_{}", &hash.to_hex()[..32]), url, body })
+    let id_of =
+        |json: Value| format!("batch_req_{}", &blake3::hash(json.to_string().as_bytes()).to_hex()[..32]);
+    Ok(Request {
+        line,
+        id: id_of(json!([custom_id, url, exactly(&body).map_err(within_line)?])),
+        loose_id: id_of(json!([custom_id, url, json["body"]])),
+        model: json["body"]["model"].as_str().unwrap_or_default().into(),
+        custom_id,
+        url,
+        body,
+    })
+}
+
+/// All of a body that a model may see. That includes the order of keys in a schema or a tool, and every digit.
+fn exactly(body: &RawValue) -> serde_json::Result<Vec<Value>> {
+    let field = |(name, text): (String, &RawValue)| {
+        let mut value: Value = serde_json::from_str(text.get())?;
+        if let ("messages" | "input", Some(messages)) = (name.as_str(), value.as_array_mut()) {
+            messages.iter_mut().filter_map(Value::as_object_mut).for_each(|message| message.sort_keys());
+        }
+        let numbers = text.get().split(|letter: char| !letter.is_ascii_digit() && letter != '.');
+        Ok(json!([name, value, Vec::from_iter(numbers.filter(|digits| digits.len() > f64::DIGITS as usize))]))
+    };
+    serde_json::from_str::<BTreeMap<_, _>>(body.get())?.into_iter().map(field).collect()
 }

@@ -1,0 +1,86 @@
+//! Lines from stdin: with editing and history on a terminal, and plain from a pipe.
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::bail;
+use rustyline::completion::Completer;
+use rustyline::error::ReadlineError;
+use rustyline::highlight::Highlighter;
+use rustyline::hint::Hinter;
+use rustyline::history::DefaultHistory;
+use rustyline::validate::Validator;
+use rustyline::{Context, Editor, Helper};
+
+use crate::failure::BadInput;
+use crate::flags;
+
+pub struct Keyboard {
+    editor: Editor<Typed, DefaultHistory>,
+    pub is_terminal: bool,
+    history: Option<PathBuf>,
+}
+
+/// The line so far, before and after the cursor. The editor drops it at a byte that is not UTF-8.
+#[derive(Default)]
+struct Typed(Cell<(String, String)>);
+
+impl Keyboard {
+    pub fn open(keeps_history: bool) -> rustyline::Result<Keyboard> {
+        let (mut editor, is_terminal) = (Editor::new()?, io::stdin().is_terminal());
+        let history = (is_terminal && keeps_history).then(|| flags::cache_dir().join("chat-history"));
+        // History is a convenience: a chat goes on without it.
+        if let Some(file) = &history {
+            let _ = std::fs::create_dir_all(flags::cache_dir());
+            let _ = editor.load_history(file);
+        }
+        Ok(Keyboard { editor, is_terminal, history })
+    }
+
+    /// `None` at the end of input. It blocks this thread, while the node runs on another.
+    pub fn read_line(&mut self) -> anyhow::Result<Option<String>> {
+        let (mut before, mut after) = (String::new(), String::new());
+        let line = loop {
+            self.editor.set_helper(Some(Typed::default()));
+            match self
+                .editor
+                .readline_with_initial(if self.is_terminal { ">>> " } else { "" }, (&before, &after))
+            {
+                Ok(line) => break line,
+                Err(ReadlineError::Interrupted) => break String::new(),
+                Err(ReadlineError::Eof) => return Ok(None),
+                Err(ReadlineError::Io(error)) if error.kind() == ErrorKind::InvalidData => {
+                    if !self.is_terminal {
+                        bail!(BadInput("a line of the input is not UTF-8; convert it to that".into()));
+                    }
+                    (before, after) = self.editor.helper().map(|typed| typed.0.take()).unwrap_or_default();
+                    before.push(char::REPLACEMENT_CHARACTER);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        };
+        self.editor.add_history_entry(&line)?;
+        if let Some(file) = &self.history {
+            let _ = self.editor.append_history(file);
+        }
+        Ok(Some(line))
+    }
+}
+
+impl Hinter for Typed {
+    type Hint = String;
+
+    fn hint(&self, line: &str, cursor: usize, _: &Context<'_>) -> Option<String> {
+        self.0.set((line[..cursor].into(), line[cursor..].into()));
+        None
+    }
+}
+
+impl Completer for Typed {
+    type Candidate = String;
+}
+
+impl Highlighter for Typed {}
+impl Validator for Typed {}
+impl Helper for Typed {}
