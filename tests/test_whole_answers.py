@@ -6,7 +6,7 @@ import urllib.parse
 
 import pytest
 from actor import ESSAY
-from harness import MODEL, PATIENCE, Swarm, request, run
+from harness import MODEL, PATIENCE, request, run
 from relay_chain import Add, Client, RelayError, UnverifiedWarning
 
 
