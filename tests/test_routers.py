@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import MODEL, until
+from harness import MODEL, PATIENCE, until
 from world import all_at_once, check, flow
 
 
@@ -41,7 +41,54 @@ def a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while(world):
     assert sessions[0].pauses()[-1] > cut_s - 1, "it must have met the fault"
 
 
+class Apart(Exception):
+    pass
+
+
+def friends(world, homes):
+    """Gives a founder who holds nothing, and her two friends' peers."""
+    founder = world.type(world.internet.server(), f"serve --invite --model {MODEL} --span 0")
+    invitation = founder.latest("invitation")["invitation"]
+    peers = [world.type(home, f"serve {invitation} --blocks {blocks}") for home, blocks in zip(homes, ["0..4", "4..8"])]
+    assert all(peer.latest("complete") for peer in peers)
+    return founder, *peers
+
+
+def a_link_outlasts_a_cut_with_no_relay_left(world):
+    founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
+    founder.child.kill()
+    world.internet.cut(ben.machine)
+    time.sleep(30)
+    world.internet.heal(ben.machine)
+    session = world.type(cy.machine, f"generate --join {founder.latest('invitation')['invitation']} --ids 1 --max-tokens 1")
+    if session.child.wait(2 * PATIENCE):
+        raise Apart()
+
+
+def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
+    founder, ben, cy = friends(world, [world.internet.server(), world.internet.home(is_punchable=False)])
+    for command in (founder, ben, cy):
+        command.child.kill()
+        command.child.wait()
+    port = ben.latest("listening")["address"].split("/")[4]
+    world.type(ben.machine, f"serve --model seeded:2 --span 0 --listen 0.0.0.0:{port}").latest("listening")
+    world.type(ben.machine, ben.args).latest("listening")
+    cy = world.type(cy.machine, cy.args)
+    try:
+        until(lambda: cy.events("complete"), 20)
+    except AssertionError:
+        raise Apart() from None
+
+
 STORIES = [
+    pytest.param(
+        a_link_outlasts_a_cut_with_no_relay_left,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),
+    ),
+    pytest.param(
+        a_friend_whose_port_was_taken_is_found_without_the_founder,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),
+    ),
     a_peer_takes_a_relay_if_its_router_gets_another_address_once_the_founder_is_gone,
     a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while,
 ]
