@@ -125,6 +125,33 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn socket(text: &str) -> Result<SocketAddr, &'static str> {
-    let first = text.to_socket_addrs().ok().and_then(|mut sockets| sockets.next());
-    first.ok_or("write HOST:PORT, as in 0.0.0.0:4001; port 0 picks a free one")
+    Ok(sockets(text)?.0[0])
+}
+
+pub fn sockets(text: &str) -> Result<Sockets, &'static str> {
+    let sockets = text.to_socket_addrs().ok().map(Vec::from_iter).filter(|sockets| !sockets.is_empty());
+    sockets.map(Sockets).ok_or("write HOST:PORT, as in 0.0.0.0:4001; port 0 picks a free one")
+}
+
+/// All that a `HOST:PORT` stands for, which is at least one.
+#[derive(Clone)]
+pub struct Sockets(Vec<SocketAddr>);
+
+impl Sockets {
+    /// The first of that version of IP, or else the first.
+    pub fn preferring(&self, ipv6: bool) -> SocketAddr {
+        *self.0.iter().find(|socket| socket.is_ipv6() == ipv6).unwrap_or(&self.0[0])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_with_both_versions_of_ip_stands_for_the_one_that_is_listened_on() {
+        let [v6, v4] = ["[2001:db8::1]:1", "198.51.100.1:1"].map(|at| at.parse().unwrap());
+        assert_eq!([false, true].map(|ipv6| Sockets(vec![v6, v4]).preferring(ipv6)), [v4, v6]);
+        assert_eq!(Sockets(vec![v6]).preferring(false), v6);
+    }
 }

@@ -64,8 +64,8 @@ pub struct Args {
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
     /// Where others should dial, if not where it listens: a router's forwarded port, say [default: found out]
-    #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::socket)]
-    announce: Option<SocketAddr>,
+    #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::sockets)]
+    announce: Option<flags::Sockets>,
     #[command(flatten)]
     lan: Lan,
     /// Pass on the traffic of at most this many peers that cannot be dialed
@@ -125,7 +125,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         memory = Memory::default();
     }
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
-    let place = Place::new(listen, args.announce, &swarm, &memory);
+    let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
+    let place = Place::new(listen, args.announce.as_ref().map(|it| it.preferring(is_ipv6)), &swarm, &memory);
     let (mut options, is_alone) = args.peer_options(&swarm, model, place, &memory, output).await?;
     if let Some(data) = &data {
         options.ledger = totals::ledger(data.dir(), output);
