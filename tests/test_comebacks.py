@@ -102,6 +102,13 @@ def data_alone_announces_what_a_founder_was_given(world):
     assert AT_HOME in world.type(ada, f"{data} --listen 0.0.0.0:4001").latest("listening")["address"]
 
 
+def a_founder_does_not_announce_an_address_that_is_only_for_one_link(world):
+    ada = world.internet.server()
+    ada.ip("address add 169.254.7.7/32 dev lo")
+    founder = world.type(ada, f"serve --model {MODEL} --listen 0.0.0.0:4001")
+    assert founder.latest("listening")["address"].startswith(f"/ip4/{ada.public_ip}/")
+
+
 def those_who_joined_by_a_bare_address_find_a_founder_with_a_new_identity(world):
     ada, ben, cy = world.internet.server(), world.internet.server(), world.internet.home(is_punchable=False)
     found, way_in = f"serve --model {MODEL} --blocks 0..3 --listen 0.0.0.0:4001", f"{ada.public_ip}:4001"
@@ -156,6 +163,7 @@ STORIES = [
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
     data_alone_listens_where_it_did_although_the_network_is_late,
     data_alone_announces_what_a_founder_was_given,
+    a_founder_does_not_announce_an_address_that_is_only_for_one_link,
     those_who_joined_by_a_bare_address_find_a_founder_with_a_new_identity,
     so_does_a_gateway_that_knows_nobody_else,
     a_founder_who_has_come_back_by_a_friend_s_invitation_can_still_make_a_new_key,

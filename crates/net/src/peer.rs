@@ -19,7 +19,9 @@ use crate::address::{multiaddr, socket_of};
 use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
-use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_detours, start_relaying};
+use crate::reach::{
+    AddressWatch, Reachability, RelayedPeer, Scope, probe, scope, start_detours, start_relaying,
+};
 use crate::wakeups::Wakeups;
 use crate::weights::Seeder;
 use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
@@ -281,16 +283,18 @@ async fn run(
     end
 }
 
-/// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.
+/// Says where it can be dialed. Of all interfaces, that is the first address that reaches beyond its own link.
 pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
     drop(TcpListener::bind(socket)?);
     swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
-    let mut best = None;
+    let mut best: Option<SocketAddr> = None;
     let search = async {
-        while best.is_none_or(|best: SocketAddr| socket.ip().is_unspecified() && best.ip().is_loopback()) {
+        while best.is_none_or(|best| socket.ip().is_unspecified() && scope(best.ip()) < Scope::Network) {
             if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
-                best = socket_of(&address);
+                best = socket_of(&address)
+                    .filter(|new| best.is_none_or(|old| scope(old.ip()) < scope(new.ip())))
+                    .or(best);
             }
         }
     };

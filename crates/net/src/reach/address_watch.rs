@@ -274,13 +274,13 @@ impl AddressWatch {
 
 /// How far an address reaches. A machine gives itself one for its link while it waits for a router.
 #[derive(PartialEq, PartialOrd)]
-enum Scope {
+pub enum Scope {
     Machine,
     Link,
     Network,
 }
 
-fn scope(ip: IpAddr) -> Scope {
+pub fn scope(ip: IpAddr) -> Scope {
     match ip {
         _ if ip.is_loopback() => Scope::Machine,
         IpAddr::V4(ip) if ip.is_link_local() => Scope::Link,
