@@ -80,7 +80,18 @@ def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
         raise Apart() from None
 
 
+def a_peer_that_joins_on_loopback_serves_other_machines(world):
+    founder = found_alone(world)
+    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("complete")
+    if world.generate(world.internet.server(), 1, tokens=1)[0].child.wait(2 * PATIENCE):
+        raise Apart()
+
+
 STORIES = [
+    pytest.param(
+        a_peer_that_joins_on_loopback_serves_other_machines,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-that-joins-on-loopback.md"),
+    ),
     pytest.param(
         a_link_outlasts_a_cut_with_no_relay_left,
         marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),

@@ -194,6 +194,22 @@ mod tests {
         assert!(gauge.mbit() < 1.0);
     }
 
+    // Known issue: journal/bugs/net-delay-passes-for-a-thin-uplink.md
+    #[test]
+    #[should_panic(expected = "a spell of delay has left")]
+    fn a_spell_of_delay_and_loss_is_forgotten_within_ten_seconds() {
+        let mut gauge = UplinkGauge::new(Time::ZERO, 18.0);
+        for (ms, delay_ms, unsent_bytes) in [(20_000.0, 120.0, 8000), (10_000.0, 0.0, 0)] {
+            for _ in 0..(ms / PERIOD_MS) as u32 {
+                report(
+                    &mut gauge,
+                    &[delivery(1, 0.25, delay_ms, unsent_bytes), delivery(2, 0.001, delay_ms, 0)],
+                );
+            }
+        }
+        assert!(gauge.mbit() > 9.0, "a spell of delay has left {} of 18 Mbit/s", gauge.mbit());
+    }
+
     #[test]
     fn slow_readers_do_not_lower_it() {
         for (readers, has_neighbour) in [(1, false), (1, true), (50, true)] {
