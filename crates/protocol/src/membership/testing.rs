@@ -1,6 +1,6 @@
 //! A swarm of membership and placement alone, with no sessions, on a toy network and a toy DHT.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub(crate) const ROUND_TRIPS: [[u16; 4]; 4] =
     [[20, 200, 70, 90], [200, 40, 130, 220], [70, 130, 20, 150], [90, 220, 150, 24]];
 const LOOKUP_TIME: Duration = Duration::from_millis(300);
 const BLOCK_LOAD_TIME: Duration = Duration::from_millis(500);
+const BLOCK_FETCH_TIME: Duration = Duration::from_secs(30);
 const WALL_CLOCK_MS: u64 = 1_000_000_000;
 
 /// Node 0 is the bootstrap node, in region 0.
@@ -60,6 +61,17 @@ struct Node {
     id: NodeId,
     region: u8,
     role: Role,
+    disk: Option<Disk>,
+}
+
+/// It outlasts its peer. A peer without one fetches nothing, and is told of no stored blocks.
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub stored: BTreeSet<u16>,
+    pub last_span: Option<Span>,
+    /// How many fetches have begun.
+    pub fetches: u32,
+    pub is_full: bool,
 }
 
 enum Role {
@@ -80,6 +92,7 @@ enum Event {
     Message(NodeId, Message),
     Found(DhtKey),
     Loaded(Span),
+    DiskFull,
     Timer,
 }
 
@@ -120,6 +133,18 @@ impl Swarm {
         self.add_peer(region, Holding::Pinned(blocks.into()))
     }
 
+    /// Adds a peer that chooses `len` blocks, and has the weights of `stored`.
+    pub fn add_with_disk(&mut self, len: u16, stored: std::ops::Range<u16>) -> usize {
+        let node = self.add_node(0);
+        self.nodes[node].disk = Some(Disk { stored: stored.collect(), ..Disk::default() });
+        self.start_peer(node, Holding::Any(len), Duration::ZERO);
+        node
+    }
+
+    pub fn disk(&mut self, node: usize) -> &mut Disk {
+        self.nodes[node].disk.as_mut().expect("it was added with a disk")
+    }
+
     pub fn add_client(&mut self, region: u8) -> usize {
         let node = self.add_node(region);
         self.nodes[node].role = Role::Client(Box::new(Discovery::new(&self.config(node))));
@@ -129,8 +154,13 @@ impl Swarm {
     /// Starts a peer under the identity of `node`, on a machine whose wall clock is `behind`.
     pub fn start_peer(&mut self, node: usize, holding: Holding, behind: Duration) {
         let started_ms = WALL_CLOCK_MS - behind.as_millis() as u64;
-        let config = PeerConfig { started_ms, ..self.peer_config(node, holding) };
-        let (member, placement) = (Member::new(self.now, &config), Placement::new(self.now, &config));
+        let disk = self.nodes[node].disk.as_ref();
+        let last_span = disk.and_then(|disk| disk.last_span);
+        let config =
+            PeerConfig { started_ms, has_run_before: last_span.is_some(), ..self.peer_config(node, holding) };
+        let (member, mut placement) = (Member::new(self.now, &config), Placement::new(self.now, &config));
+        placement.set_stored(disk.iter().flat_map(|disk| disk.stored.iter().copied()).collect());
+        last_span.into_iter().for_each(|span| placement.set_last_span(span));
         let peer = Peer { member, placement, next_tick: self.now, loaded: Span::EMPTY, served: Span::EMPTY };
         self.nodes[node].role = Role::Peer(Box::new(peer));
         self.schedule(self.now, node, Event::Timer);
@@ -224,7 +254,7 @@ impl Swarm {
     fn add_node(&mut self, region: u8) -> usize {
         let node = self.nodes.len();
         let id = NodeId(bytemuck::cast([xxh3_128_with_seed(&node.to_le_bytes(), self.seed); 2]));
-        self.nodes.push(Node { id, region, role: Role::Dead });
+        self.nodes.push(Node { id, region, role: Role::Dead, disk: None });
         self.indices.insert(id, node);
         node
     }
@@ -273,7 +303,8 @@ impl Swarm {
     fn deliver(&mut self, node: usize, event: Event) {
         let now = self.now;
         let found = if let Event::Found(key) = event { Some(self.read_dht(node, key)) } else { None };
-        match (&mut self.nodes[node].role, event) {
+        let Node { role, disk, .. } = &mut self.nodes[node];
+        match (role, event) {
             (Role::Peer(peer), Event::Message(from, Message::KnownAnswerTest { stamp })) => {
                 let (first, hashes) = (peer.served.start, peer.served.blocks().map(u64::from).collect());
                 self.send(node, self.indices[&from], Message::Answers { stamp, first, hashes });
@@ -282,7 +313,15 @@ impl Swarm {
                 peer.member.handle_message(now, from, message)
             }
             (Role::Peer(peer), Event::Found(key)) => peer.member.on_lookup(now, key, found),
-            (Role::Peer(peer), Event::Loaded(span)) => peer.placement.on_loaded(now, &mut peer.member, span),
+            (Role::Peer(peer), Event::Loaded(span)) => {
+                if let Some(disk) = disk.as_mut().filter(|_| span == peer.loaded) {
+                    disk.stored.extend(span.blocks());
+                    disk.last_span = Some(span);
+                    peer.placement.set_stored(disk.stored.iter().copied().collect());
+                }
+                peer.placement.on_loaded(now, &mut peer.member, span)
+            }
+            (Role::Peer(peer), Event::DiskFull) => _ = peer.placement.on_disk_full(now, &mut peer.member),
             (Role::Peer(peer), Event::Timer) if now == peer.next_tick => {
                 peer.next_tick = now + PEER_TICK;
                 peer.placement.tick(now, &mut peer.member, self.active_replicas, self.has_stalled);
@@ -300,14 +339,26 @@ impl Swarm {
 
     fn carry_out(&mut self, node: usize) {
         let (now, mut timers) = (self.now, Vec::new());
-        let actions: Vec<Action> = match &mut self.nodes[node].role {
+        let Node { role, disk, .. } = &mut self.nodes[node];
+        let actions: Vec<Action> = match role {
             Role::Peer(peer) => {
                 while let Some(directive) = peer.placement.poll_directive() {
                     match directive {
                         Directive::Load(span) => {
                             let missing =
                                 span.len() - span.intersect(std::mem::replace(&mut peer.loaded, span)).len();
-                            timers.push((now + BLOCK_LOAD_TIME * missing.into(), Event::Loaded(span)));
+                            let mut end = (now + BLOCK_LOAD_TIME * missing.into(), Event::Loaded(span));
+                            if let Some(disk) = disk
+                                && let lacking @ 1.. =
+                                    span.blocks().filter(|it| !disk.stored.contains(it)).count()
+                            {
+                                disk.fetches += 1;
+                                end.0 = end.0 + BLOCK_FETCH_TIME * lacking as u32;
+                                if disk.is_full {
+                                    end = (now, Event::DiskFull);
+                                }
+                            }
+                            timers.push(end);
                         }
                         Directive::Report(PeerEvent::Serving(span)) => peer.served = span,
                         Directive::Report(_) => peer.served = Span::EMPTY,

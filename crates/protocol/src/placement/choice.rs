@@ -3,6 +3,7 @@
 use rand::RngExt;
 
 use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
+use super::disk::{Disk, keep_best, overlap};
 use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
@@ -35,6 +36,9 @@ pub(super) struct Situation<'a> {
     pub is_regional: bool,
     /// Whether `others` comes from the DHT alone, and so lacks the latest choices.
     pub is_stale: bool,
+    pub disk: Disk,
+    /// Whether the peer has run before. If not, the weights on its disk may be those of a peer that shares the folder.
+    pub has_run_before: bool,
 }
 
 /// What to make of other peers' intents.
@@ -51,20 +55,22 @@ enum Intents {
 impl<'a> Situation<'a> {
     /// The span of `len` blocks that a joining peer should announce.
     pub fn first_span(&self, len: u16, rng: &mut Rng) -> Span {
+        let shortlist = self.shortlist(len);
         if !self.is_stale {
-            return self.coverage(Intents::MayComeTrue).best(len, rng);
+            return self.coverage(Intents::MayComeTrue).best_of(&shortlist, len, rng);
         }
         // A DHT that shows no holders may be hiding a whole swarm that is starting.
         let is_blind = self.others.iter().all(|other| other.span.is_empty() && other.next.is_none());
         let unseen =
             if is_blind { self.blocks.div_ceil(len).into() } else { self.others.len() / UNSEEN_ONE_IN };
-        self.best_after_rivals(len, unseen, rng)
+        self.best_after_rivals(&shortlist, len, unseen, rng)
     }
 
     /// Another span for a joining peer that has announced `target`, if peers with lower ids have taken that.
     pub fn rechoose(&self, target: Span, rng: &mut Rng) -> Option<Span> {
         let [ahead, all] = [Intents::LowerIdsWin, Intents::MayComeTrue].map(|it| self.coverage(it));
-        let best = all.best(target.len(), rng);
+        let shortlist = self.shortlist(target.len());
+        let best = all.best_of(&shortlist, target.len(), rng);
         let is_better =
             |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
         // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
@@ -75,7 +81,7 @@ impl<'a> Situation<'a> {
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
         let rivals = rivals.map(rivalry).sum::<f32>().round() as usize;
         (!self.is_stale && is_better(&ahead) && (!all.has_seams() || is_better(&all)))
-            .then(|| self.best_after_rivals(target.len(), rivals.min(MAX_RIVALS), rng))
+            .then(|| self.best_after_rivals(&shortlist, target.len(), rivals.min(MAX_RIVALS), rng))
     }
 
     /// A span that is worth moving to, for a peer that serves.
@@ -93,7 +99,7 @@ impl<'a> Situation<'a> {
         let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
         Some(coverage.best(len, rng))
             .filter(|&best| self.is_worth_moving(&coverage, best))
-            .map(|best| if rivals > 1 { self.best_after_rivals(len, rivals, rng) } else { best })
+            .map(|best| if rivals > 1 { self.best_after_rivals(&[], len, rivals, rng) } else { best })
             .filter(|&best| self.is_worth_moving(&coverage, best))
             .filter(|&best| step.is_none() || self.keeps_two_chains(best))
     }
@@ -117,6 +123,57 @@ impl<'a> Situation<'a> {
     pub fn is_redundant(&self) -> bool {
         let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
         blocks_with_fewer(1, self.me.span, serving.map(|other| other.span)).is_empty()
+    }
+
+    /// For a peer that is fetching its span: one on its disk that the swarm lacks, and that is worth breaking off for.
+    pub fn stored_span_to_rescue(&self) -> Option<Span> {
+        let (unserved, unclaimed) = (self.unserved(), self.unclaimed());
+        let lacking = if overlap(self.me.span, &unserved) == 0 { unserved } else { unclaimed };
+        let mut spans = self.disk.fullest_spans(self.me.span.len(), self.blocks);
+        // The blocks that it is about to load are no reason to go elsewhere.
+        let gains = |span: Span| overlap(span, &lacking) > overlap(span.intersect(self.me.span), &lacking);
+        spans.retain(|&span| !self.disk.needs_fetch(span) && gains(span));
+        spans.into_iter().max_by_key(|&span| overlap(span, &lacking))
+    }
+
+    /// The spans that a joining peer chooses among for its disk's sake. If there are none, it chooses among all.
+    ///
+    /// A peer that comes back always begins with what it has, since the holes that it sees may be those of peers that are
+    /// about to come back too. If other blocks go on needing it much more, it moves like any other peer.
+    fn shortlist(&self, len: u16) -> Vec<Span> {
+        let mut spans = self.disk.fullest_spans(len, self.blocks);
+        let Some(&any) = spans.first() else { return spans };
+        let (unserved, unclaimed) = (self.unserved(), self.unclaimed());
+        let closes_hole = spans.iter().any(|&span| overlap(span, &unclaimed) > 0);
+        let is_of_use = 2 * self.disk.stored_of(any) >= any.len() && (closes_hole || unclaimed.is_empty());
+        if !self.has_run_before && !is_of_use {
+            return Vec::new();
+        }
+        if let Some(last) = self.disk.last_span {
+            keep_best(&mut spans, |span| overlap(span.intersect(last), &unserved));
+        }
+        // A peer that is loading may have hours of fetching ahead. But a herd must not all go to its aid.
+        if !closes_hole && !self.is_among_joiners() {
+            keep_best(&mut spans, |span| overlap(span, &unserved));
+        }
+        spans
+    }
+
+    /// Whether other peers are choosing their first spans just now.
+    pub fn is_among_joiners(&self) -> bool {
+        self.others.iter().any(|other| other.span.is_empty() && other.next.is_some())
+    }
+
+    /// The blocks that no other peer has loaded.
+    fn unserved(&self) -> Vec<Span> {
+        let loaded = self.others.iter().filter(|other| !other.state.is_loading());
+        blocks_with_fewer(1, Span::new(0, self.blocks), loaded.map(|other| other.span))
+    }
+
+    /// The blocks that no other peer holds, loads or means to take.
+    fn unclaimed(&self) -> Vec<Span> {
+        let claims = self.whereabouts(Intents::MayComeTrue).map(|(span, _)| span);
+        blocks_with_fewer(1, Span::new(0, self.blocks), claims)
     }
 
     /// It takes several moves that gain nothing by themselves, so it waits until no session would pay for them.
@@ -157,10 +214,10 @@ impl<'a> Situation<'a> {
 
     /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
     /// each supposes that a random number of the others have picked first.
-    fn best_after_rivals(&self, len: u16, rivals: usize, rng: &mut Rng) -> Span {
+    fn best_after_rivals(&self, shortlist: &[Span], len: u16, rivals: usize, rng: &mut Rng) -> Span {
         let mut taken: Vec<_> = self.with_weights(Intents::MayComeTrue).collect();
         for _ in 0..rng.random_range(1..=rivals.max(1)) {
-            taken.push((Coverage::new(self.blocks, taken.iter().copied()).best(len, rng), 1.0));
+            taken.push((Coverage::new(self.blocks, taken.iter().copied()).best_of(shortlist, len, rng), 1.0));
         }
         taken.last().expect("at least one span was picked").0
     }

@@ -151,6 +151,11 @@ impl Coverage {
     /// The span of `len` blocks that is worth most. Ties fall at random, so that peers who choose at the
     /// same moment spread out.
     pub fn best(&self, len: u16, rng: &mut Rng) -> Span {
+        self.best_of(&[], len, rng)
+    }
+
+    /// The same among the spans on the `shortlist`, unless that is empty.
+    pub fn best_of(&self, shortlist: &[Span], len: u16, rng: &mut Rng) -> Span {
         let len = len.min(self.blocks());
         let mut best = ((Reverse(usize::MAX), 0.0), Span::new(0, len));
         // Where coverage last stepped down: spans laid end to end from there tile what follows.
@@ -166,7 +171,7 @@ impl Coverage {
             };
             let score = self.worth(span) * fit;
             let rank = (Reverse(self.spans_still_needed(span)), score);
-            if rank > best.0 {
+            if rank > best.0 && (shortlist.is_empty() || shortlist.contains(&span)) {
                 best = (rank, span);
             }
         }
