@@ -25,9 +25,9 @@ const MOST_SAMPLES: usize = 64;
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
-    /// Spans whose weights are being fetched, one after the other. That can take hours, so it goes on beside the queue,
+    /// The span whose weights are being fetched. That can take hours, so it goes on beside the queue,
     /// which a [`Work::Load`] joins only when its weights are on disk.
-    fetches: VecDeque<(Span, BoxFuture<'static, Result<(), NetError>>)>,
+    fetch: Option<(Span, BoxFuture<'static, Result<(), NetError>>)>,
     /// The state machines ask for little at a time: one batch, or a sample for each session.
     queue: VecDeque<Work>,
     /// Answers that were computed along with an earlier one.
@@ -83,7 +83,7 @@ impl Compute {
         Compute {
             model,
             fetcher,
-            fetches: VecDeque::new(),
+            fetch: None,
             queue: VecDeque::new(),
             answers: VecDeque::new(),
             worker,
@@ -99,13 +99,22 @@ impl Compute {
     }
 
     /// Later work may pass a [`Work::Load`], and so must not need its blocks before it has been answered.
+    /// A load that is still fetching when the next comes is never answered.
     pub fn push(&mut self, work: Work) {
-        match (work, &self.fetcher) {
-            (Work::Load(span), Some(fetcher)) => {
-                self.fetches.push_back((span, fetcher.clone().fetch_span(span).boxed()));
-            }
-            (work, _) => self.queue.push_back(work),
+        match work {
+            Work::Load(span) if self.fetcher.is_some() => self.fetch_after(Duration::ZERO, span),
+            work => self.queue.push_back(work),
         }
+    }
+
+    /// Fetches `span` after a pause, and then loads it.
+    pub fn fetch_after(&mut self, pause: Duration, span: Span) {
+        let Some(fetcher) = self.fetcher.clone() else { return };
+        let fetch = async move {
+            tokio::time::sleep(pause).await;
+            fetcher.fetch_span(span).await
+        };
+        self.fetch = Some((span, fetch.boxed()));
     }
 
     /// Has the batch end early. It takes effect when this is next polled.
@@ -122,11 +131,13 @@ impl Compute {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
-        while let Some((span, fetch)) = self.fetches.front_mut()
-            && fetch.poll_unpin(cx)?.is_ready()
+        if let Some((span, fetch)) = &mut self.fetch
+            && let Poll::Ready(fetched) = fetch.poll_unpin(cx)
         {
-            self.queue.push_back(Work::Load(*span));
-            self.fetches.pop_front();
+            let load = Work::Load(*span);
+            self.fetch = None;
+            fetched?;
+            self.queue.push_back(load);
         }
         loop {
             match &mut self.stage {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use relay_model::{ModelError, Part};
+use relay_protocol::Span;
 
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +34,8 @@ pub enum NetError {
     OtherModel { ours: String, theirs: String },
     #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
     NoWeights(Part),
+    #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept))]
+    NoRoom { span: Span, kept: Option<Part>, source: Box<ModelError> },
     #[error("cannot listen on {address}; choose another with --listen")]
     Listen { address: SocketAddr, source: io::Error },
     #[error("cannot keep an identity in {}; fix or delete it, or choose another --data", path.display())]
@@ -56,6 +59,13 @@ fn tell_apart(ours: &str, theirs: &str) -> String {
     } else {
         format!(", `{ours}`")
     }
+}
+
+fn why_kept(kept: Option<Part>) -> String {
+    kept.map(|part| {
+        format!(", and {part} stays on it, since it is in use or no other node has shown that it has a copy")
+    })
+    .unwrap_or_default()
 }
 
 impl NetError {

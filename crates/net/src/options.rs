@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use relay_model::{Drafter, Model};
-use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
+use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Span, Strategy};
 use tokio::sync::mpsc;
 
 use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Ledger, SwarmKey, Timer};
@@ -133,6 +133,8 @@ pub struct PeerOptions {
     pub ledger: Ledger,
     /// Which blocks it may hold.
     pub holding: Holding,
+    /// What it served last in an earlier run.
+    pub last_span: Option<Span>,
     /// Positions of attention cache that it has room for, in each block.
     pub cache_positions: u32,
     /// What its machine really takes, if that was measured. Its advert gives this or the emulated cost, if more.
@@ -158,6 +160,7 @@ impl PeerOptions {
             guests: PeerOptions::GUESTS,
             ledger: Ledger::default(),
             holding,
+            last_span: None,
             cache_positions: 65_536,
             measured: Cost::default(),
             cost: Cost::default(),

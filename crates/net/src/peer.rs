@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
@@ -21,13 +21,15 @@ use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_detours, start_relaying};
 use crate::wakeups::Wakeups;
-use crate::weights::Seeder;
+use crate::weights::{Seeder, watch_stored};
 use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;
 /// A founder who comes back looks at its swarm for at most so long, since strangers decide how long that takes.
 const LONGEST_LOOK: Duration = Duration::from_secs(3);
+/// A peer that has no room for its blocks, and no others to go back to, tries again this often.
+const FULL_DISK_RETRY: Duration = Duration::from_secs(15);
 
 type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 
@@ -71,6 +73,7 @@ impl Peer {
 
     /// With `others`, the peer takes them for the swarm, and waits for no answer before it chooses its blocks.
     async fn start_knowing(options: PeerOptions, others: Option<Vec<Arc<Advert>>>) -> Result<Peer, NetError> {
+        let (stored, restocked) = watch_stored(options.node.model.clone()).await;
         let mut swarm = behaviour::swarm(&options.node, Mode::Server);
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
@@ -111,6 +114,10 @@ impl Peer {
             has_run_before: options.node.identity.is_reused,
         };
         let mut machine = relay_protocol::Peer::new(Time::ZERO, config);
+        machine.set_stored(stored);
+        if let Some(span) = options.last_span {
+            machine.set_last_span(span);
+        }
         if others.is_some() {
             machine.handle(Time::ZERO, Input::Found { dht_key: Seeder::DHT_KEY, adverts: others });
         }
@@ -134,7 +141,7 @@ impl Peer {
         let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, edge, seeder, commands, moved, questions, &sender).await;
+            let end = run(node, edge, seeder, Inbox { commands, moved, questions, restocked }, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
         let monitor = Monitor(monitor, options.ledger);
@@ -203,16 +210,37 @@ fn from_within(listens_on: IpAddr, port: u16) -> SocketAddr {
     }
 }
 
+/// What reaches a peer's task from its own process.
+struct Inbox {
+    commands: mpsc::Receiver<()>,
+    moved: mpsc::UnboundedReceiver<SocketAddr>,
+    questions: mpsc::Receiver<oneshot::Sender<Report>>,
+    restocked: mpsc::Receiver<Vec<u16>>,
+}
+
+/// Drives the node, and outlives a full disk if the peer can go back, or has other weights, of which it may be the last source.
+fn drive(node: &mut Node<relay_protocol::Peer>, cx: &mut Context<'_>) -> Result<(), NetError> {
+    let Err(error) = node.drive(cx) else { return Ok(()) };
+    let NetError::NoRoom { span, kept, .. } = error else { return Err(error) };
+    if !node.machine.on_disk_full(node.now()) {
+        if kept.is_none() {
+            return Err(error);
+        }
+        node.compute.fetch_after(FULL_DISK_RETRY, span);
+    }
+    tracing::warn!("{error}");
+    cx.waker().wake_by_ref();
+    Ok(())
+}
+
 async fn run(
     mut node: Node<relay_protocol::Peer>,
     edge: Option<Arc<dyn Edge>>,
     mut seeder: Option<Seeder>,
-    mut commands: mpsc::Receiver<()>,
-    mut moved: mpsc::UnboundedReceiver<SocketAddr>,
-    mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
+    Inbox { mut commands, mut moved, mut questions, mut restocked }: Inbox,
     events: &Events,
 ) -> Result<(), NetError> {
-    // Its owner seldom speaks, and three channels cost too much to poll with every message.
+    // Its owner seldom speaks, and four channels cost too much to poll with every message.
     let owner_wakeups = Wakeups::new();
     let owner = owner_wakeups.source(());
     poll_fn(|cx| {
@@ -224,6 +252,9 @@ async fn run(
             }
             while let Poll::Ready(Some(to)) = moved.poll_recv(cx) {
                 node.address_watch.iter_mut().for_each(|watch| watch.on_told(to));
+            }
+            while let Poll::Ready(Some(blocks)) = restocked.poll_recv(cx) {
+                node.machine.set_stored(blocks);
             }
             while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
                 let _ = answer.send(Report {
@@ -239,7 +270,7 @@ async fn run(
         if let Some(seeder) = &mut seeder {
             node.announce_seeder(seeder);
         }
-        node.drive(cx)?;
+        drive(&mut node, cx)?;
         if let Some(edge) = &edge {
             edge.set_busy(node.busy());
             edge.saved_activations(&|| node.machine.footprint().activations);
@@ -270,7 +301,7 @@ async fn run(
     .await?;
 
     let farewell = poll_fn(|cx| {
-        node.drive(cx)?;
+        drive(&mut node, cx)?;
         if node.wind_down() { Poll::Ready(Ok(())) } else { Poll::Pending }
     });
     let end = timeout(SHUTDOWN_GRACE, farewell).await.unwrap_or(Ok(()));

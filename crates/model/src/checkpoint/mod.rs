@@ -19,9 +19,11 @@ mod multimodal;
 mod names;
 mod origin;
 mod outline;
+mod part_lock;
 mod pre_tokenizers;
 mod quantisation;
 mod rate_limit;
+mod spare;
 mod store;
 mod tiktoken;
 mod web;
@@ -31,6 +33,7 @@ pub(crate) use manifest::Manifest;
 pub use manifest::{CHUNK_BYTES, Chunk};
 pub(crate) use names::stored_names;
 pub use outline::Outline;
+pub use spare::SparePart;
 pub use web::PARALLEL_REQUESTS;
 pub(crate) use web::without_secrets;
 pub(crate) use weights::PartWeights;
@@ -156,14 +159,6 @@ impl Checkpoint {
         }
         let Some(store) = &self.store else { return Ok(()) };
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
-    }
-
-    /// Deletes the fetched weights of all other blocks, as far as it can.
-    pub fn discard_blocks_outside(&self, kept: Range<u16>) {
-        let Some(store) = &self.store else { return };
-        for block in (0..self.manifest.config.blocks()).filter(|block| !kept.contains(block)) {
-            let _ = std::fs::remove_file(store.path(Part::Block(block)));
-        }
     }
 
     /// A chunk from disk, or else from the web.

@@ -1,24 +1,33 @@
 //! The chunks that this machine has fetched.
 
-use super::{Chunk, Part};
+use super::{Chunk, Part, part_lock};
 use positioned_io::{ReadAt, WriteAt};
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// How often a part that another process may delete is looked at again.
+const LOCK_RETRY: Duration = Duration::from_millis(50);
 
 /// A folder with a file for each part, with holes where chunks have yet to come. The hashes alone say which have,
 /// so a crash at any moment leaves nothing to mend, and processes may share the folder.
 #[derive(Debug)]
-pub struct Store(PathBuf);
+pub struct Store {
+    folder: PathBuf,
+    /// The locks on the parts that this process counts on.
+    reserved: Mutex<Vec<(Part, File)>>,
+}
 
 impl Store {
     /// The store, among others in `dir`, of the checkpoint whose manifest has this hash.
     pub fn new(dir: &Path, hash: [u8; 32]) -> Store {
-        Store(dir.join(&blake3::Hash::from(hash).to_hex()[..16]))
+        Store { folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]), reserved: Mutex::default() }
     }
 
     pub fn path(&self, part: Part) -> PathBuf {
-        self.0.join(match part {
+        self.folder.join(match part {
             Part::Embedding => "embedding".into(),
             Part::Ends => "ends".into(),
             Part::Block(index) => format!("block-{index}"),
@@ -29,10 +38,40 @@ impl Store {
         File::open(self.path(chunk.part))?.read_exact_at(chunk.offset(), bytes)
     }
 
+    /// It reserves the chunk's part too.
     pub fn write(&self, chunk: Chunk, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
+        fs::create_dir_all(&self.folder)?;
         let mut file =
-            OpenOptions::new().write(true).create(true).truncate(false).open(self.path(chunk.part))?;
-        file.write_all_at(chunk.offset(), bytes)
+            self.wait_for(chunk.part, File::options().read(true).write(true).create(true).truncate(false))?;
+        let (written, mut reserved) = (file.write_all_at(chunk.offset(), bytes), self.reserved());
+        if reserved.iter().all(|(part, _)| *part != chunk.part) {
+            reserved.push((chunk.part, file));
+        }
+        written
+    }
+
+    pub fn reserve(&self, parts: &[Part]) {
+        let lock = |&part: &Part| Some((part, self.wait_for(part, File::options().read(true)).ok()?));
+        let locks = parts.iter().filter_map(lock).collect();
+        *self.reserved() = locks;
+    }
+
+    /// Writes a part out, and returns a lock on it. It fails if the part is about to be deleted.
+    pub fn sync(&self, part: Part) -> io::Result<File> {
+        let file = part_lock::shared(&self.path(part), File::options().read(true).write(cfg!(windows)))?;
+        file.sync_all().map(|()| file)
+    }
+
+    fn wait_for(&self, part: Part, options: &OpenOptions) -> io::Result<File> {
+        loop {
+            match part_lock::shared(&self.path(part), options) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => std::thread::sleep(LOCK_RETRY),
+                result => return result,
+            }
+        }
+    }
+
+    fn reserved(&self) -> MutexGuard<'_, Vec<(Part, File)>> {
+        self.reserved.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -13,6 +13,7 @@ use relay_protocol::{Advert, Contact, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
 use super::stream::{Ask, WEIGHTS_PROTOCOL, read, send};
 use super::wanted::{OVERDUE, Wanted};
@@ -44,6 +45,9 @@ const MOST_AHEAD: usize = 16;
 /// The wait after a fruitless round grows by this each time, up to ten times as long.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
+/// A deleted file keeps its room until those who were reading it have closed it.
+const READERS_GRACE: Duration = Duration::from_millis(100);
+
 /// A client has a user waiting, and gives up after so many fruitless rounds. A peer never does.
 const CLIENT_ROUNDS: u32 = 3;
 
@@ -56,7 +60,11 @@ pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {
 }
 
 #[derive(Clone)]
-pub struct Fetcher(NodeOptions);
+pub struct Fetcher {
+    node: NodeOptions,
+    /// Set while it fetches a span, for which other parts may make way. Whoever makes room holds the lock.
+    making_room_for: Option<Arc<tokio::sync::Mutex<Span>>>,
+}
 
 /// The requests under way to one node, which answers them in order.
 #[derive(Default)]
@@ -72,24 +80,14 @@ impl Fetcher {
     pub fn new(options: &NodeOptions, also_ask: Option<JoinAddress>) -> Option<Fetcher> {
         let mut options = options.model.checkpoint()?.is_fetched().then(|| options.clone())?;
         options.join.extend(also_ask);
-        Some(Fetcher(options))
+        Some(Fetcher { node: options, making_room_for: None })
     }
 
-    /// Ends once all that a holder of `span` needs is on disk and undamaged. If the disk fills up, the blocks of earlier
-    /// spans make way.
-    pub async fn fetch_span(self, span: Span) -> Result<(), NetError> {
-        let blocks = span.start..span.end;
-        let parts = self.checkpoint().parts_for(blocks.clone());
-        match self.fetch(parts.clone(), u32::MAX).await {
-            Err(NetError::Model(ModelError::Write { source, .. }))
-                if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-            {
-                tracing::warn!("the disk is full; deleting the weights of blocks outside {span}");
-                self.off_thread(|fetcher| fetcher.checkpoint().discard_blocks_outside(blocks)).await?;
-                self.fetch(parts, u32::MAX).await
-            }
-            result => result,
-        }
+    /// Ends once all that a holder of `span` needs is on disk and undamaged. If the disk fills up, other parts make way,
+    /// or else it ends in [`NetError::NoRoom`].
+    pub async fn fetch_span(mut self, span: Span) -> Result<(), NetError> {
+        self.making_room_for = Some(Arc::new(span.into()));
+        self.fetch(self.checkpoint().parts_for(span.blocks()), u32::MAX).await
     }
 
     async fn fetch(&self, parts: Vec<Part>, most_fruitless: u32) -> Result<(), NetError> {
@@ -125,7 +123,9 @@ impl Fetcher {
             let width = (extra + if downloads.is_empty() { SOURCES } else { 0 }).min(MOST_SOURCES);
             if width > 0 && surveyed.is_none() {
                 surveyed = Some(Instant::now());
-                survey.push(self.sources(wanted));
+                let mut parts: Vec<Part> = lock(wanted).lacking().map(|chunk| chunk.part).collect();
+                parts.dedup();
+                survey.push(self.sources(parts));
             }
             while calls.len() < width
                 && let Some(source) = untried.pop_front()
@@ -163,6 +163,7 @@ impl Fetcher {
 
     fn take_stock(&self, parts: Vec<Part>) -> Wanted {
         let (checkpoint, mut chunks) = (self.checkpoint(), VecDeque::new());
+        checkpoint.reserve(&parts);
         for part in parts {
             let lacking = checkpoint.lacking(part);
             if !lacking.is_empty() && checkpoint.has_begun(part) {
@@ -180,11 +181,9 @@ impl Fetcher {
 
     /// Holders of what is wanted come first, which spares the founder. Any other node may have it too,
     /// in a whole file or from an earlier span; most likely one that was given the model to seed it.
-    async fn sources(&self, wanted: &Mutex<Wanted>) -> Result<Vec<Contact>, NetError> {
-        let scout = Client::start(NodeOptions { identity: Identity::random(), ..self.0.clone() })?;
+    async fn sources(&self, parts: Vec<Part>) -> Result<Vec<Contact>, NetError> {
+        let scout = Client::start(NodeOptions { identity: Identity::random(), ..self.node.clone() })?;
         let mut adverts = scout.survey().await;
-        let mut parts: Vec<Part> = lock(wanted).lacking().map(|chunk| chunk.part).collect();
-        parts.dedup();
         let holds = |advert: &Advert| {
             let held = self.checkpoint().parts_for(advert.span.start..advert.span.end);
             !advert.state.is_loading() && held.iter().any(|part| parts.contains(part))
@@ -194,12 +193,12 @@ impl Fetcher {
         let (likeliest, others) = adverts.split_at(LIKELIEST_TRIED.min(adverts.len()));
         let mut sources: Vec<_> = likeliest.iter().map(|advert| advert.contact.clone()).collect();
         let others = others.sample(&mut rand::rng(), OTHERS_TRIED).map(|advert| &advert.contact);
-        for contact in self.0.join.iter().map(|address| &address.0).chain(others) {
+        for contact in self.node.join.iter().map(|address| &address.0).chain(others) {
             if !sources.contains(contact) {
                 sources.push(contact.clone());
             }
         }
-        sources.retain(|source| source.id != self.0.identity.id());
+        sources.retain(|source| source.id != self.node.identity.id());
         Ok(sources)
     }
 
@@ -209,7 +208,7 @@ impl Fetcher {
             let Some(chunk) = next_chunk(wanted, &[]).await else { return Ok(()) };
             match self.off_thread(move |fetcher| fetcher.checkpoint().download_chunk(chunk)).await? {
                 Ok(bytes) => {
-                    if let Some(bandwidth) = &self.0.bandwidth {
+                    if let Some(bandwidth) = &self.node.bandwidth {
                         bandwidth.pay_for_download(bytes.len()).await;
                     }
                     self.keep(chunk, bytes, wanted).await?;
@@ -243,7 +242,7 @@ impl Fetcher {
             }
             pipeline.asked.extend(&more);
             let answer = tokio::select! {
-                answer = pipeline.exchange(more, &source, &self.0) => answer,
+                answer = pipeline.exchange(more, &source, &self.node) => answer,
                 _ = &mut hang_up => Err(io::ErrorKind::TimedOut.into()),
             };
             let chunk = pipeline.asked.pop_front().expect("something was asked");
@@ -269,8 +268,8 @@ impl Fetcher {
     /// False if these are not the chunk's bytes.
     async fn keep(&self, chunk: Chunk, bytes: Vec<u8>, wanted: &Mutex<Wanted>) -> Result<bool, NetError> {
         let length = bytes.len() as u64;
-        match self.off_thread(move |fetcher| fetcher.checkpoint().write_chunk(chunk, &bytes)).await? {
-            Err(ModelError::WrongChunk { .. }) => return Ok(false),
+        match self.write(chunk, Arc::new(bytes)).await {
+            Err(NetError::Model(ModelError::WrongChunk { .. })) => return Ok(false),
             written => written?,
         }
         let wanted = &mut lock(wanted);
@@ -278,6 +277,32 @@ impl Fetcher {
             self.tell(FetchEvent::Progress { bytes: wanted.bytes, total_bytes: wanted.total_bytes });
         }
         Ok(true)
+    }
+
+    async fn write(&self, chunk: Chunk, bytes: Arc<Vec<u8>>) -> Result<(), NetError> {
+        let attempt = || {
+            let bytes = bytes.clone();
+            self.off_thread(move |fetcher| fetcher.checkpoint().write_chunk(chunk, &bytes))
+        };
+        let span = match (attempt().await?, &self.making_room_for) {
+            (Err(error), Some(span)) if is_full(&error) => span.lock().await,
+            (written, _) => return Ok(written?),
+        };
+        loop {
+            // Room may have been made for another chunk meanwhile.
+            let source = match attempt().await? {
+                Err(error) if is_full(&error) => Box::new(error),
+                written => return Ok(written?),
+            };
+            let needed = self.checkpoint().parts_for(span.blocks());
+            let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
+            others.retain(|part| !needed.contains(part));
+            let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
+            match make_room(&self.node, others, sources).await.map_err(|_| NetError::Stopped)? {
+                Room::Made => sleep(READERS_GRACE).await,
+                Room::Lacking { kept } => return Err(NetError::NoRoom { span: *span, kept, source }),
+            }
+        }
     }
 
     async fn off_thread<T: Send + 'static>(
@@ -289,11 +314,11 @@ impl Fetcher {
     }
 
     fn checkpoint(&self) -> &Checkpoint {
-        self.0.model.checkpoint().expect("only a checkpoint has a fetcher")
+        self.node.model.checkpoint().expect("only a checkpoint has a fetcher")
     }
 
     fn tell(&self, event: FetchEvent) {
-        if let Some(listener) = &self.0.fetches {
+        if let Some(listener) = &self.node.fetches {
             let _ = listener.try_send(event);
         }
     }
@@ -336,6 +361,10 @@ async fn next_chunk(wanted: &Mutex<Wanted>, lacks: &[Part]) -> Option<Chunk> {
         }
         sleep(LOOK_AGAIN_AFTER).await;
     }
+}
+
+fn is_full(error: &ModelError) -> bool {
+    matches!(error, ModelError::Write { source, .. } if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

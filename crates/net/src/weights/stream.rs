@@ -22,6 +22,11 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 pub enum Ask {
     Manifest,
     Chunk(Chunk),
+    /// The chunk's hash under `key`, from a node that is not about to delete it.
+    Proof {
+        chunk: Chunk,
+        key: [u8; 32],
+    },
 }
 
 pub async fn ask(stream: &mut Stream, ask: &Ask, most_bytes: usize) -> io::Result<Vec<u8>> {

@@ -18,17 +18,19 @@ use crate::compute::Compute;
 use crate::wire::{Opened, Opener};
 use crate::{FetchEvent, Identity, NodeOptions, Peer, PeerOptions, Timer, transport};
 
-fn whole_model(dir: &Path) -> Arc<Model> {
+pub(super) fn whole_model(dir: &Path) -> Arc<Model> {
     export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir).unwrap();
     Arc::new(Model::open(&ModelSpec::Path(dir.into())).unwrap())
 }
 
-async fn giver(model: Arc<Model>) -> Peer {
+pub(super) async fn giver(model: Arc<Model>) -> Peer {
     Peer::start(PeerOptions::new(NodeOptions::new(model, Vec::new()), Holding::Any(0))).await.unwrap()
 }
 
 /// A node that does nothing but `answer` each stream on which it is asked for weights.
-async fn fake_giver<Answering>(answer: impl Fn(Stream) -> Answering + Send + 'static) -> JoinAddress
+pub(super) async fn fake_giver<Answering>(
+    answer: impl Fn(Stream) -> Answering + Send + 'static,
+) -> JoinAddress
 where
     Answering: Future<Output = io::Result<()>> + Send,
 {
@@ -51,6 +53,7 @@ fn true_answer(model: &Model, ask: &[u8]) -> Vec<u8> {
     match postcard::from_bytes(ask).unwrap() {
         Ask::Manifest => checkpoint.manifest_bytes().to_vec(),
         Ask::Chunk(chunk) => checkpoint.read_chunk(chunk).unwrap(),
+        Ask::Proof { chunk, key } => checkpoint.prove(chunk, &key).unwrap().into(),
     }
 }
 
@@ -224,7 +227,7 @@ async fn fetch_past_drippers(drippers: usize) {
 }
 
 /// The model that `whole` is, with none of its weights yet.
-fn empty_copy(whole: &Model, disk: &Path) -> Arc<Model> {
+pub(super) fn empty_copy(whole: &Model, disk: &Path) -> Arc<Model> {
     let checkpoint = whole.checkpoint().unwrap();
     let manifest = checkpoint.manifest_bytes().into();
     Arc::new(Checkpoint::fetched(&whole.info().name, checkpoint.hash(), manifest, disk).unwrap().into())

@@ -6,6 +6,7 @@ mod data;
 mod door;
 mod founder;
 mod home;
+mod last_span;
 mod offer;
 mod relayed;
 mod seat;
@@ -28,6 +29,7 @@ pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_byte
 use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
+use self::last_span::LastSpan;
 use self::offer::Offer;
 use self::relayed::Relayed;
 use crate::device::{DeviceFlag, Work};
@@ -132,6 +134,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Err(error) => return Err(error),
         }
     }
+    let last_span =
+        options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
+    options.last_span = last_span.as_ref().and_then(LastSpan::load);
     memory.pin(&swarm, &options.node)?;
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
@@ -211,7 +216,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
     let result = tokio::select! {
-        result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
+        result = follow(peer, fetches, signals, contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
@@ -227,7 +232,7 @@ async fn follow(
     mut fetches: Fetches,
     mut signals: StopSignals,
     mut contribution: Contribution,
-    mut memory: Memory,
+    (mut memory, last_span): (Memory, Option<LastSpan>),
     key: Option<SwarmKey>,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -244,6 +249,9 @@ async fn follow(
                     output.note(format_args!("loading blocks {span}"));
                 }
                 PeerEvent::Serving(span) => {
+                    if let Some(note) = &last_span {
+                        note.save(span).await;
+                    }
                     output.event(&Event::Serving { blocks: ends(span) })?;
                     output.note(format_args!("serving blocks {span}"));
                 }

@@ -1,0 +1,87 @@
+//! Which parts are on this machine's disk, and how one that is no longer needed is given up.
+//!
+//! A part is locked before another node is asked to prove that it has it, and no proof is given from a locked part. So of
+//! any nodes that delete a part, the last to lock it had its proof from a node that keeps it.
+
+use super::{Checkpoint, Chunk, Origin, part_lock};
+use crate::Part;
+use positioned_io::ReadAt;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+/// A chunk's hash under a key that the asker has just chosen, which takes the chunk's bytes to work out.
+pub type Proof = [u8; 32];
+
+/// A fetched part that no process needs. None can reserve it, or prove that it has it, until this is dropped.
+#[derive(Debug)]
+pub struct SparePart {
+    /// All that the part has when it is whole.
+    pub chunks: Vec<Chunk>,
+    path: PathBuf,
+    file: File,
+}
+
+impl SparePart {
+    /// What another node must answer for `chunk`. `None` if this copy lacks the chunk, so that nothing would be lost.
+    pub fn expected_proof(&self, checkpoint: &Checkpoint, chunk: Chunk, key: &[u8; 32]) -> Option<Proof> {
+        let mut bytes = vec![0; checkpoint.chunk_bytes(chunk)?];
+        self.file.read_exact_at(chunk.offset(), &mut bytes).ok()?;
+        checkpoint.matches(chunk, &bytes).then(|| blake3::keyed_hash(key, &bytes).into())
+    }
+
+    /// Its room is free once nobody is reading it.
+    pub fn delete(&self) -> io::Result<()> {
+        fs::remove_file(&self.path)
+    }
+}
+
+impl Checkpoint {
+    /// The blocks that could be loaded with no fetch, in order. It goes by the files' lengths, and so misses damage.
+    pub fn stored_blocks(&self) -> Vec<u16> {
+        let is_stored = |part: Part| match (&self.origin, &self.store) {
+            (Some(Origin { is_remote: false, .. }), _) => true,
+            (_, Some(store)) => {
+                fs::metadata(store.path(part)).is_ok_and(|file| file.len() >= self.manifest.part(part).bytes)
+            }
+            _ => false,
+        };
+        let blocks = 0..self.manifest.config.blocks();
+        blocks.filter(|&block| self.parts_for(block..block + 1).into_iter().all(is_stored)).collect()
+    }
+
+    /// Keeps all who share the store from deleting `parts`, in place of those reserved before. It waits for any that is being deleted.
+    pub fn reserve(&self, parts: &[Part]) {
+        if let Some(store) = &self.store {
+            store.reserve(parts);
+        }
+    }
+
+    /// The parts that fetches have left here, whole or not. The oldest come first.
+    pub fn fetched_parts(&self) -> Vec<Part> {
+        let Some(store) = &self.store else { return Vec::new() };
+        let mut parts = Vec::from_iter(self.manifest.parts().filter(|&part| self.has_begun(part)));
+        parts
+            .sort_by_cached_key(|&part| fs::metadata(store.path(part)).and_then(|file| file.modified()).ok());
+        parts
+    }
+
+    /// `None` if some process has reserved the part, or it is not in the store.
+    pub fn lock_spare(&self, part: Part) -> Option<SparePart> {
+        let path = self.store.as_ref()?.path(part);
+        Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
+    }
+
+    /// Shows that this machine can give `chunk`, and could after a power cut.
+    pub fn prove(&self, chunk: Chunk, key: &[u8; 32]) -> Option<Proof> {
+        let from_disk = || match (&self.origin, &self.store) {
+            (Some(Origin { is_remote: false, .. }), _) | (_, None) => self.read_chunk(chunk),
+            (_, Some(store)) => {
+                let _lock = store.sync(chunk.part).ok()?;
+                self.read_chunk(chunk)
+            }
+        };
+        let bytes = from_disk().or_else(|| self.download_chunk(chunk).ok())?;
+        Some(blake3::keyed_hash(key, &bytes).into())
+    }
+}

@@ -1,0 +1,74 @@
+use std::path::Path;
+use std::sync::Arc;
+
+use relay_model::{Chunk, Model, Part};
+
+use super::room::{Room, make_room};
+use super::stream::{framed, read, write};
+use super::tests::{empty_copy, fake_giver, giver, whole_model};
+use crate::{JoinAddress, NodeOptions};
+
+const PARTS: [Part; 2] = [Part::Embedding, Part::Block(0)];
+
+/// What an earlier run has left on `disk`.
+fn copy_of_parts(whole: &Model, disk: &Path) -> Arc<Model> {
+    for chunk in PARTS.map(|part| Chunk { part, index: 0 }) {
+        let bytes = whole.checkpoint().unwrap().read_chunk(chunk).unwrap();
+        empty_copy(whole, disk).checkpoint().unwrap().write_chunk(chunk, &bytes).unwrap();
+    }
+    empty_copy(whole, disk)
+}
+
+fn kept(model: &Model) -> [bool; 2] {
+    PARTS.map(|part| model.checkpoint().unwrap().lacking(part).is_empty())
+}
+
+async fn room(model: &Arc<Model>, source: &JoinAddress) -> Room {
+    make_room(&NodeOptions::new(model.clone(), Vec::new()), PARTS.into(), vec![source.0.clone()])
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn one_part_goes_at_a_time_and_only_on_proof_of_another_copy() {
+    let [files, disk, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let own = copy_of_parts(&whole, disk.path());
+    let boast = async |mut stream| loop {
+        read(&mut stream, 64).await?;
+        write(&mut stream, &framed(&[0; 32])).await?;
+    };
+    let lacker = giver(empty_copy(&whole, empty.path())).await;
+    for source in [lacker.address(), &fake_giver(boast).await] {
+        assert!(matches!(room(&own, source).await, Room::Lacking { kept: Some(Part::Embedding) }));
+        assert_eq!(kept(&own), [true, true]);
+    }
+    assert!(matches!(room(&own, giver(whole).await.address()).await, Room::Made));
+    assert_eq!(kept(&own), [false, true]);
+}
+
+#[tokio::test]
+async fn two_peers_never_each_delete_on_the_other_s_word() {
+    let files = tempfile::tempdir().unwrap();
+    let whole = whole_model(files.path());
+    for _ in 0..10 {
+        let disks = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ada, ben] = disks.each_ref().map(|disk| copy_of_parts(&whole, disk.path()));
+        let peers = [giver(ada.clone()).await, giver(ben.clone()).await];
+        tokio::join!(room(&ada, peers[1].address()), room(&ben, peers[0].address()));
+        assert!(kept(&ada).into_iter().zip(kept(&ben)).all(|(hers, his)| hers || his));
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_shares_the_folder_is_no_other_copy_and_keeps_what_it_needs() {
+    let [files, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (own, sharer) = (copy_of_parts(&whole, disk.path()), empty_copy(&whole, disk.path()));
+    room(&own, giver(sharer.clone()).await.address()).await;
+    assert_eq!(kept(&own), [true, true]);
+
+    sharer.checkpoint().unwrap().reserve(&[Part::Embedding]);
+    room(&own, giver(whole).await.address()).await;
+    assert_eq!(kept(&own), [true, false]);
+}
