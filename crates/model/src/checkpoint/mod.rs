@@ -161,6 +161,12 @@ impl Checkpoint {
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
+    /// Makes a fetched part outlast a power cut.
+    pub fn sync(&self, part: Part) -> Result<(), ModelError> {
+        let Some(store) = self.store.as_ref().filter(|_| self.has_begun(part)) else { return Ok(()) };
+        store.sync(part).map(drop).map_err(|source| ModelError::Write { path: store.path(part), source })
+    }
+
     /// A chunk from disk, or else from the web.
     fn read_into(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
         if self.read_from_disk(chunk, bytes) { Ok(()) } else { self.download(chunk, bytes) }

@@ -2,7 +2,8 @@
 
 use super::{Chunk, Part, part_lock};
 use positioned_io::{ReadAt, WriteAt};
-use std::fs::{self, File, OpenOptions};
+use relay_disk::Readers;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -40,7 +41,7 @@ impl Store {
 
     /// It reserves the chunk's part too.
     pub fn write(&self, chunk: Chunk, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
+        relay_disk::create_folder(&self.folder, Readers::Usual)?;
         let mut file =
             self.wait_for(chunk.part, File::options().read(true).write(true).create(true).truncate(false))?;
         let (written, mut reserved) = (file.write_all_at(chunk.offset(), bytes), self.reserved());
@@ -56,10 +57,11 @@ impl Store {
         *self.reserved() = locks;
     }
 
-    /// Writes a part out, and returns a lock on it. It fails if the part is about to be deleted.
+    /// Writes a part and its name out, and returns a lock on it. It fails if the part is about to be deleted.
     pub fn sync(&self, part: Part) -> io::Result<File> {
         let file = part_lock::shared(&self.path(part), File::options().read(true).write(cfg!(windows)))?;
-        file.sync_all().map(|()| file)
+        file.sync_all()?;
+        relay_disk::replace_many(&self.folder, [], Readers::Usual).map(|()| file)
     }
 
     fn wait_for(&self, part: Part, options: &OpenOptions) -> io::Result<File> {

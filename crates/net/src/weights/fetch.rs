@@ -83,18 +83,26 @@ impl Fetcher {
         Some(Fetcher { node: options, making_room_for: None })
     }
 
-    /// Ends once all that a holder of `span` needs is on disk and undamaged. If the disk fills up, other parts make way,
+    /// Ends once all that a holder of `span` needs is on disk, undamaged and synced. If the disk fills up, other parts make way,
     /// or else it ends in [`NetError::NoRoom`].
     pub async fn fetch_span(mut self, span: Span) -> Result<(), NetError> {
         self.making_room_for = Some(Arc::new(span.into()));
-        self.fetch(self.checkpoint().parts_for(span.blocks()), u32::MAX).await
+        let parts = self.checkpoint().parts_for(span.blocks());
+        let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
+        let sync = |fetcher: Fetcher| parts.into_iter().try_for_each(|part| fetcher.checkpoint().sync(part));
+        match self.off_thread(sync).await? {
+            // A folder that is only read may refuse it.
+            Err(_) if fetched_bytes == 0 => Ok(()),
+            synced => Ok(synced?),
+        }
     }
 
-    async fn fetch(&self, parts: Vec<Part>, most_fruitless: u32) -> Result<(), NetError> {
+    /// Gives the number of bytes that were lacking.
+    async fn fetch(&self, parts: Vec<Part>, most_fruitless: u32) -> Result<u64, NetError> {
         let wanted = Mutex::new(self.off_thread(|fetcher| fetcher.take_stock(parts)).await?);
-        let mut fruitless = 0;
+        let (mut fruitless, total_bytes) = (0, lock(&wanted).total_bytes);
         loop {
-            let Some(Chunk { part, .. }) = lock(&wanted).lacking().next() else { return Ok(()) };
+            let Some(Chunk { part, .. }) = lock(&wanted).lacking().next() else { return Ok(total_bytes) };
             if fruitless == most_fruitless {
                 return Err(NetError::NoWeights(part));
             }

@@ -178,6 +178,22 @@ async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
     assert_eq!(checkpoint.lacking(Part::Block(1)), []);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_span_is_not_fetched_until_the_disk_has_synced_it() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (copy, giver) = (empty_copy(&whole, disk.path()), giver(whole).await);
+    let fetcher = Fetcher::new(&NodeOptions::new(copy, vec![giver.address().clone()]), None).unwrap();
+    fetcher.clone().fetch_span(Span::new(0, 1)).await.unwrap();
+
+    // It takes every write, and refuses to sync.
+    let store = std::fs::read_dir(disk.path()).unwrap().next().unwrap().unwrap().path();
+    std::os::unix::fs::symlink("/dev/null", store.join("block-1")).unwrap();
+    let refused = fetcher.fetch_span(Span::new(1, 2)).await;
+    assert!(matches!(refused, Err(NetError::Model(ModelError::Write { .. }))));
+}
+
 /// More of them than are asked at first.
 #[tokio::test]
 async fn sources_that_drip_do_not_hold_up_a_fetch() {
