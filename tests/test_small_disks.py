@@ -119,3 +119,14 @@ def test_a_peer_that_finds_no_room_for_a_move_goes_back(world):
     peer = world.serve(disk, "--span 4")
     assert [peer.until(event)["blocks"] for event in ["serving", "loading", "serving"]] == [[0, 4], [4, 8], [0, 4]]
     assert "the disk has no room for blocks 4..8" in peer.stderr() and "deleted" not in peer.stderr()
+
+
+def test_a_sole_holder_that_cannot_write_the_blocks_of_a_slide_serves_on(world):
+    disk = world.folder / "broken"
+    world.stock(disk, "2..6")
+    (next(disk.iterdir()) / "block-6").mkdir()
+    world.serve(world.folder / "sound", "--blocks 0..4").until("serving")
+    peer = world.serve(disk, "--span 4")
+    assert [peer.until("serving")["blocks"] for _ in range(3)] == [[2, 6], [4, 6], [2, 6]]
+    world.serve(world.folder / "late", "--blocks 6..8").until("serving")
+    assert world.answers() and "block-6" in peer.stderr()

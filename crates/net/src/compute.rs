@@ -25,9 +25,11 @@ const MOST_SAMPLES: usize = 64;
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
-    /// The span whose weights are being fetched. That can take hours, so it goes on beside the queue,
+    /// Of the latest [`Work::Load`].
+    span: Span,
+    /// Brings its weights. That can take hours, so it goes on beside the queue,
     /// which a [`Work::Load`] joins only when its weights are on disk.
-    fetch: Option<(Span, BoxFuture<'static, Result<(), NetError>>)>,
+    fetch: Option<BoxFuture<'static, Result<(), NetError>>>,
     /// The state machines ask for little at a time: one batch, or a sample for each session.
     queue: VecDeque<Work>,
     /// Answers that were computed along with an earlier one.
@@ -83,6 +85,7 @@ impl Compute {
         Compute {
             model,
             fetcher,
+            span: Span::EMPTY,
             fetch: None,
             queue: VecDeque::new(),
             answers: VecDeque::new(),
@@ -102,19 +105,23 @@ impl Compute {
     /// A load that is still fetching when the next comes is never answered.
     pub fn push(&mut self, work: Work) {
         match work {
-            Work::Load(span) if self.fetcher.is_some() => self.fetch_after(Duration::ZERO, span),
+            Work::Load(span) if self.fetcher.is_some() => {
+                self.span = span;
+                self.fetch_after(Duration::ZERO);
+            }
             work => self.queue.push_back(work),
         }
     }
 
-    /// Fetches `span` after a pause, and then loads it.
-    pub fn fetch_after(&mut self, pause: Duration, span: Span) {
+    /// Fetches the latest span after a pause, and then loads it.
+    pub fn fetch_after(&mut self, pause: Duration) {
         let Some(fetcher) = self.fetcher.clone() else { return };
+        let span = self.span;
         let fetch = async move {
             tokio::time::sleep(pause).await;
             fetcher.fetch_span(span).await
         };
-        self.fetch = Some((span, fetch.boxed()));
+        self.fetch = Some(fetch.boxed());
     }
 
     /// Has the batch end early. It takes effect when this is next polled.
@@ -131,13 +138,12 @@ impl Compute {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
-        if let Some((span, fetch)) = &mut self.fetch
+        if let Some(fetch) = &mut self.fetch
             && let Poll::Ready(fetched) = fetch.poll_unpin(cx)
         {
-            let load = Work::Load(*span);
             self.fetch = None;
             fetched?;
-            self.queue.push_back(load);
+            self.queue.push_back(Work::Load(self.span));
         }
         loop {
             match &mut self.stage {

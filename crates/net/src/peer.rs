@@ -11,6 +11,7 @@ use futures::StreamExt;
 use libp2p::Swarm;
 use libp2p::kad::Mode;
 use libp2p::swarm::SwarmEvent;
+use relay_model::ModelError;
 use relay_protocol::{Address, Advert, Cost, Holding, Input, Machine, PeerConfig, PeerEvent, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -218,17 +219,23 @@ struct Inbox {
     restocked: mpsc::Receiver<Vec<u16>>,
 }
 
-/// Drives the node, and outlives a full disk if the peer can go back, or has other weights, of which it may be the last source.
+/// Drives the node. A disk that takes no more weights stops only a peer that is of no use as it is: one that serves nothing,
+/// has nowhere to go back to, and has no other weights to pass on.
 fn drive(node: &mut Node<relay_protocol::Peer>, cx: &mut Context<'_>) -> Result<(), NetError> {
     let Err(error) = node.drive(cx) else { return Ok(()) };
-    let NetError::NoRoom { span, kept, .. } = error else { return Err(error) };
-    if !node.machine.on_disk_full(node.now()) {
-        if kept.is_none() {
-            return Err(error);
-        }
-        node.compute.fetch_after(FULL_DISK_RETRY, span);
+    let has_others = match error {
+        NetError::NoRoom { kept, .. } => kept.is_some(),
+        NetError::Model(ModelError::Write { .. }) => false,
+        _ => return Err(error),
+    };
+    if node.machine.on_disk_full(node.now()) {
+        tracing::warn!("this peer goes back to its earlier blocks: {error}");
+    } else if has_others || !node.machine.advert().state.is_loading() {
+        tracing::warn!("{error}");
+        node.compute.fetch_after(FULL_DISK_RETRY);
+    } else {
+        return Err(error);
     }
-    tracing::warn!("{error}");
     cx.waker().wake_by_ref();
     Ok(())
 }
