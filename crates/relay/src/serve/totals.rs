@@ -1,7 +1,7 @@
 //! The file in which a volunteer's totals outlast a restart.
 //!
-//! It changes every second, so it is overwritten in place and never synced. That takes no room on a full disk, and spares a
-//! volunteer's flash. One short write is whole after a kill, and it lies within one sector, which a disk writes whole or not at all.
+//! It changes every second, so it is overwritten in place, which takes no room on a full disk. One short write is whole after a kill,
+//! and it lies within one sector, which a disk writes whole or not at all. A copy beside it stands in if it is damaged.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::output::Output;
 
 const FILE: &str = "relay-totals.json";
+const COPY: &str = "relay-totals.json.copy";
 /// The file is padded to this, so that its length never changes.
 const FILE_BYTES: usize = 128;
 
@@ -37,9 +38,9 @@ pub fn ledger(dir: &Path, output: Output) -> Ledger {
             return Ledger::default();
         }
     };
-    let (mut saved, mut has_warned) = (earlier, false);
-    Ledger::new(earlier, move |totals| match save(&path, saved, totals) {
-        Ok(()) => (saved, has_warned) = (totals, false),
+    let mut has_warned = false;
+    Ledger::new(earlier, move |totals| match save(&path, totals) {
+        Ok(()) => has_warned = false,
         Err(_) if std::mem::replace(&mut has_warned, true) => {}
         Err(error) => {
             output.warn(format_args!("cannot keep what this peer has given in {}: {error}", path.display()));
@@ -48,30 +49,54 @@ pub fn ledger(dir: &Path, output: Output) -> Ledger {
 }
 
 fn load(path: &Path, output: Output) -> io::Result<Given> {
-    let bytes = match fs::metadata(path) {
+    let copy = path.with_file_name(COPY);
+    let found = match read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Given::default()),
-        // A pipe would be waited for.
-        Ok(found) if !found.is_file() => return Err(io::Error::other("it is not a file")),
-        _ => fs::read(path)?,
+        found => found?,
     };
-    if let Some(sound) = serde_json::from_slice(&bytes).ok().filter(|it: &Checked| *it == checked(it.totals))
-    {
-        return Ok(sound.totals);
+    let is_damaged = found.is_none();
+    let found = found.or_else(|| read(&copy).ok()?);
+    if is_damaged {
+        let remedy =
+            if found.is_some() { format!("is taken from {COPY}") } else { "is counted from 0 again".into() };
+        output.warn(format_args!(
+            "{} is damaged, so what this peer has given {remedy}; the file is kept as {FILE}.old",
+            path.display()
+        ));
     }
-    relay_disk::keep_copy(path, &path.with_added_extension("old"))?;
-    relay_disk::remove(path)?;
-    output.warn(format_args!(
-        "{} is damaged, so what this peer has given is counted from 0 again; the file is kept as {FILE}.old",
-        path.display()
-    ));
-    Ok(Given::default())
+    let totals = found.map(|it| it.totals);
+    if is_damaged {
+        relay_disk::keep_copy(path, &path.with_added_extension("old"))?;
+    }
+    let totals = totals.unwrap_or_default();
+    // The next save tells of a failure.
+    let _ = save(path, totals);
+    Ok(totals)
 }
 
-fn save(path: &Path, saved: Given, totals: Given) -> io::Result<()> {
-    match relay_disk::holds(path, &text(saved)) {
-        true => File::options().write(true).open(path)?.write_all(&text(totals)),
-        false => relay_disk::replace(path, &text(totals), Readers::Usual),
+/// `None` if the file is damaged.
+fn read(path: &Path) -> io::Result<Option<Checked>> {
+    // A pipe would be waited for.
+    if !fs::metadata(path)?.is_file() {
+        return Err(io::Error::other("it is not a file"));
     }
+    Ok(serde_json::from_slice(&fs::read(path)?).ok().filter(|it: &Checked| *it == checked(it.totals)))
+}
+
+fn save(path: &Path, totals: Given) -> io::Result<()> {
+    let text = text(totals);
+    // The copy is left for the system to write out, which spares a volunteer's flash.
+    let copied = overwrite(&path.with_file_name(COPY), &text, |_| Ok(()));
+    overwrite(path, &text, File::sync_data).and(copied)
+}
+
+fn overwrite(path: &Path, text: &[u8], finish: fn(&File) -> io::Result<()>) -> io::Result<()> {
+    if !fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.len() == text.len() as u64) {
+        return relay_disk::replace(path, text, Readers::Usual);
+    }
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(text)?;
+    finish(&file)
 }
 
 fn text(totals: Given) -> Vec<u8> {

@@ -65,9 +65,9 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
     let identity = peer.peer.clone();
     let damages: [fn(&str) -> String; _] =
         [|text| text.replace(":14,", ":15,"), |text| text[..20].into(), |_| "".into()];
-    for (damage, copy) in damages.into_iter().zip(["old", "old2", "old3"]) {
+    for (damage, (copy, total)) in damages.into_iter().zip([("old", 14), ("old2", 28), ("old3", 42)]) {
         work(&peer, model);
-        assert_eq!(shown(&peer)[0], 14);
+        assert_eq!(shown(&peer)[0], total);
         peer.process.kill();
         let damaged = damage(&fs::read_to_string(ada.path(FILE)).unwrap());
         fs::write(ada.path(FILE), &damaged).unwrap();
@@ -75,9 +75,20 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
         peer = start(&ada);
         assert!(peer.peer == identity && peer.process.stderr().contains(&format!("{FILE} is damaged")));
         assert_eq!(fs::read_to_string(ada.path(&format!("{FILE}.{copy}"))).unwrap(), damaged);
+        assert_eq!(shown(&peer)[0], total);
     }
 
     peer.process.kill();
+    [FILE, &format!("{FILE}.copy")].into_iter().for_each(|file| fs::write(ada.path(file), "torn").unwrap());
+    peer = start(&ada);
+    assert!(shown(&peer) == [0, 0] && peer.process.stderr().contains("counted from 0 again"));
+
+    work(&peer, model);
+    shown(&peer);
+    peer.process.kill();
+    fs::remove_file(ada.path(FILE)).unwrap();
+    assert_eq!(shown(&start(&ada)), [0, 0], "it was deleted on purpose");
+
     fs::create_dir(ada.path(FILE)).unwrap();
     let peer = start(&ada);
     work(&peer, model);
