@@ -61,6 +61,11 @@ impl Identity {
         identity.map_err(|source| NetError::Identity { path, source })
     }
 
+    /// Whether it was read from a folder, and so has been used before.
+    pub fn is_reused(&self) -> bool {
+        self.is_reused
+    }
+
     /// Its public key.
     pub fn id(&self) -> NodeId {
         NodeId(self.keys.public().to_bytes())

@@ -126,9 +126,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
     let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
     if let Some(data) = &data {
-        options.ledger = totals::ledger(data.dir(), output);
         match data.identity(&options.node, output).await {
-            Ok(identity) => options.node.identity = identity,
+            Ok(identity) => {
+                options.ledger = totals::ledger(data.dir(), &identity, output);
+                options.node.identity = identity;
+            }
             // A seat is part of the cache, and no reason to stop.
             Err(error) if !memory.is_binding() => output.warn(format_args!("{error:#}")),
             Err(error) => return Err(error),

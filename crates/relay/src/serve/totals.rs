@@ -7,8 +7,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
+use data_encoding::HEXLOWER;
 use relay_disk::Readers;
-use relay_net::{Given, Ledger};
+use relay_net::{Given, Identity, Ledger};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
@@ -22,13 +23,15 @@ const FILE_BYTES: usize = 128;
 struct Checked {
     #[serde(flatten)]
     totals: Given,
+    /// The start of the identity that has earned them. Earlier releases wrote none.
+    peer: Option<String>,
     check: String,
 }
 
 /// Nothing about it is a reason to stop the peer.
-pub fn ledger(dir: &Path, output: Output) -> Ledger {
-    let path = dir.join(FILE);
-    let earlier = match load(&path, output) {
+pub fn ledger(dir: &Path, identity: &Identity, output: Output) -> Ledger {
+    let (path, peer) = (dir.join(FILE), HEXLOWER.encode(&identity.id().0[..6]));
+    let earlier = match load(&path, &peer, identity.is_reused(), output) {
         Ok(earlier) => earlier,
         Err(error) => {
             let path = path.display();
@@ -39,7 +42,7 @@ pub fn ledger(dir: &Path, output: Output) -> Ledger {
         }
     };
     let mut has_warned = false;
-    Ledger::new(earlier, move |totals| match save(&path, totals) {
+    Ledger::new(earlier, move |totals| match save(&path, &peer, totals) {
         Ok(()) => has_warned = false,
         Err(_) if std::mem::replace(&mut has_warned, true) => {}
         Err(error) => {
@@ -48,7 +51,7 @@ pub fn ledger(dir: &Path, output: Output) -> Ledger {
     })
 }
 
-fn load(path: &Path, output: Output) -> io::Result<Given> {
+fn load(path: &Path, peer: &str, has_run_before: bool, output: Output) -> io::Result<Given> {
     let copy = path.with_file_name(COPY);
     let found = match read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Given::default()),
@@ -64,13 +67,14 @@ fn load(path: &Path, output: Output) -> io::Result<Given> {
             path.display()
         ));
     }
-    let totals = found.map(|it| it.totals);
-    if is_damaged {
+    let is_own = |found: &Checked| found.peer.as_ref().map_or(has_run_before, |named| named == peer);
+    let totals = found.filter(is_own).map(|it| it.totals);
+    if is_damaged || totals.is_none() {
         relay_disk::keep_copy(path, &path.with_added_extension("old"))?;
     }
     let totals = totals.unwrap_or_default();
     // The next save tells of a failure.
-    let _ = save(path, totals);
+    let _ = save(path, peer, totals);
     Ok(totals)
 }
 
@@ -80,11 +84,13 @@ fn read(path: &Path) -> io::Result<Option<Checked>> {
     if !fs::metadata(path)?.is_file() {
         return Err(io::Error::other("it is not a file"));
     }
-    Ok(serde_json::from_slice(&fs::read(path)?).ok().filter(|it: &Checked| *it == checked(it.totals)))
+    Ok(serde_json::from_slice(&fs::read(path)?)
+        .ok()
+        .filter(|it: &Checked| *it == checked(it.peer.as_deref(), it.totals)))
 }
 
-fn save(path: &Path, totals: Given) -> io::Result<()> {
-    let text = text(totals);
+fn save(path: &Path, peer: &str, totals: Given) -> io::Result<()> {
+    let text = text(peer, totals);
     // The copy is left for the system to write out, which spares a volunteer's flash.
     let copied = overwrite(&path.with_file_name(COPY), &text, |_| Ok(()));
     overwrite(path, &text, File::sync_data).and(copied)
@@ -99,13 +105,13 @@ fn overwrite(path: &Path, text: &[u8], finish: fn(&File) -> io::Result<()>) -> i
     finish(&file)
 }
 
-fn text(totals: Given) -> Vec<u8> {
-    let json = serde_json::to_string(&checked(totals)).expect("it is plain data");
+fn text(peer: &str, totals: Given) -> Vec<u8> {
+    let json = serde_json::to_string(&checked(Some(peer), totals)).expect("it is plain data");
     format!("{json:0$}\n", FILE_BYTES - 1).into()
 }
 
-fn checked(totals: Given) -> Checked {
-    let hash =
-        blake3::hash([totals.block_positions, totals.given_bytes].map(u64::to_le_bytes).as_flattened());
-    Checked { totals, check: hash.to_hex()[..16].into() }
+fn checked(peer: Option<&str>, totals: Given) -> Checked {
+    let numbers = [totals.block_positions, totals.given_bytes].map(u64::to_le_bytes);
+    let hash = blake3::hash(&[numbers.as_flattened(), peer.unwrap_or_default().as_bytes()].concat());
+    Checked { totals, peer: peer.map(Into::into), check: hash.to_hex()[..16].into() }
 }

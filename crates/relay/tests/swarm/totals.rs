@@ -94,3 +94,20 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
     work(&peer, model);
     assert!(peer.process.stderr().contains("are not kept") && ada.path(FILE).is_dir());
 }
+
+#[test]
+fn a_copy_that_takes_a_new_identity_counts_from_zero() {
+    let ((ada, model), ben) = (volunteer(), Machine::new());
+    let original = start(&ada);
+    work(&original, model);
+    assert_eq!(shown(&original)[0], 14);
+    fs::create_dir(ben.path("data")).unwrap();
+    for file in [FILE, "data/identity.key"] {
+        fs::copy(ada.path(file), ben.path(file)).unwrap();
+    }
+    relay_net::Identity::renew(&ben.path("data")).unwrap();
+
+    let mut copy = ben.serve(&format!("--model {model} --span 2 --data data --report-every 1s"));
+    assert_eq!(totals(&copy.process.until_event("contribution").json), [0, 0]);
+    assert_eq!(fs::read(ben.path(&format!("{FILE}.old"))).unwrap(), fs::read(ada.path(FILE)).unwrap());
+}
