@@ -131,7 +131,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
                 options.ledger = totals::ledger(data.dir(), &identity, output);
                 options.node.identity = identity;
             }
-            // A seat is part of the cache, and no reason to stop.
+            // The user has not asked for a seat, so it is no reason to stop.
             Err(error) if !memory.is_binding() => output.warn(format_args!("{error:#}")),
             Err(error) => return Err(error),
         }

@@ -120,7 +120,7 @@ fn a_member_s_peers_each_come_back_as_themselves_and_a_damaged_seat_stops_none()
     assert_ne!(first[0], first[1]);
     assert_eq!(start_two(), first);
 
-    let seats = std::fs::read_dir(ben.path("cache/relay/seats")).unwrap().next().unwrap().unwrap().path();
+    let seats = std::fs::read_dir(ben.path("state/relay/seats")).unwrap().next().unwrap().unwrap().path();
     std::fs::write(seats.join("1/identity.key"), "torn").unwrap();
     assert_eq!(start_two()[1], first[1]);
 }
