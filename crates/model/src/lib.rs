@@ -69,7 +69,7 @@ pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat,
     ThoughtBudget, Tool, ToolCall, ToolChoice, drop_kept_text, keep_numbers, unquote_arguments,
 };
-pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, SparePart};
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, SparePart, proof_of};
 pub use decimal::Decimal;
 pub use digest::Digest;
 pub use draft::{Draft, DraftSession, Drafter};

@@ -1,6 +1,6 @@
 //! A checkpoint's own files, on this machine's disk or on a web server.
 
-use super::web::{MOST_TEXT_BYTES, WebFile, WebFolder};
+use super::web::{MOST_TEXT_BYTES, Upload, WebFile, WebFolder};
 use positioned_io::ReadAt;
 use std::fs;
 use std::io::{self, Read};
@@ -186,12 +186,16 @@ impl File {
     }
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_of(Upload::Opened, bytes, offset)
+    }
+
+    fn read_of(&self, upload: Upload, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         match self {
             _ if offset.saturating_add(bytes.len() as u64) > self.length() => {
                 Err(io::ErrorKind::UnexpectedEof.into())
             }
             File::Disk { file, .. } => file.read_exact_at(offset, bytes),
-            File::Web(file) => file.read_exact_at(bytes, offset),
+            File::Web(file) => file.read_exact_at(bytes, offset, upload),
         }
     }
 }
@@ -213,13 +217,13 @@ impl Extent {
 }
 
 /// Fills `out` from `skip` bytes into the extents, which must reach that far.
-pub fn gather(extents: &[Extent], mut skip: u64, mut out: &mut [u8]) -> io::Result<()> {
+pub fn gather(extents: &[Extent], upload: Upload, mut skip: u64, mut out: &mut [u8]) -> io::Result<()> {
     for extent in extents {
         let here = extent.length().saturating_sub(skip).min(out.len() as u64) as usize;
         let piece = out.split_off_mut(..here).expect("it is no longer than the rest");
         match extent {
             _ if here == 0 => {}
-            Extent::File { file, offset, .. } => file.read_exact_at(piece, offset + skip)?,
+            Extent::File { file, offset, .. } => file.read_of(upload, piece, offset + skip)?,
             Extent::Memory(bytes) => piece.copy_from_slice(&bytes[skip as usize..][..here]),
         }
         skip = skip.saturating_sub(extent.length());

@@ -33,7 +33,7 @@ pub(crate) use manifest::Manifest;
 pub use manifest::{CHUNK_BYTES, Chunk};
 pub(crate) use names::stored_names;
 pub use outline::Outline;
-pub use spare::SparePart;
+pub use spare::{SparePart, proof_of};
 pub use web::PARALLEL_REQUESTS;
 pub(crate) use web::without_secrets;
 pub(crate) use weights::PartWeights;

@@ -2,6 +2,7 @@
 
 use super::Chunk;
 use super::files::{self, Extent};
+use super::web::Upload;
 use std::io;
 use std::path::PathBuf;
 
@@ -16,7 +17,8 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// The caller must check the chunk's hash.
     pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
-        files::gather(&self.extents[chunk.part.place()], chunk.offset(), bytes)
+        files::gather(&self.extents[chunk.part.place()], Upload::Any, chunk.offset(), bytes)
     }
 }

@@ -5,7 +5,7 @@ use super::location::Location;
 use super::manifest::{CHUNK_BYTES, Manifest};
 use super::origin::Origin;
 use super::store::Store;
-use super::web::PARALLEL_REQUESTS;
+use super::web::{PARALLEL_REQUESTS, Upload};
 use super::{Checkpoint, gguf, hugging_face};
 use crate::{Model, ModelError, ModelInfo, ModelSpec};
 use rayon::prelude::*;
@@ -110,7 +110,7 @@ fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
     let bytes = extents.iter().map(Extent::length).sum::<u64>() as usize;
     let hash = |offset: usize| {
         let mut chunk = vec![0; (bytes - offset).min(CHUNK_BYTES)];
-        files::gather(extents, offset as u64, &mut chunk)?;
+        files::gather(extents, Upload::Opened, offset as u64, &mut chunk)?;
         Ok(blake3::hash(&chunk).into())
     };
     (0..bytes).into_par_iter().step_by(CHUNK_BYTES).map(hash).collect()

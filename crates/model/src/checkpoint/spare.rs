@@ -10,9 +10,6 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
-/// A chunk's hash under a key that the asker has just chosen, which takes the chunk's bytes to work out.
-pub type Proof = [u8; 32];
-
 /// A fetched part that no process needs. None can reserve it, or prove that it has it, until this is dropped.
 #[derive(Debug)]
 pub struct SparePart {
@@ -24,10 +21,10 @@ pub struct SparePart {
 
 impl SparePart {
     /// What another node must answer for `chunk`. `None` if this copy lacks the chunk, so that nothing would be lost.
-    pub fn expected_proof(&self, checkpoint: &Checkpoint, chunk: Chunk, key: &[u8; 32]) -> Option<Proof> {
+    pub fn expected_proof(&self, checkpoint: &Checkpoint, chunk: Chunk, key: &[u8; 32]) -> Option<[u8; 32]> {
         let mut bytes = vec![0; checkpoint.chunk_bytes(chunk)?];
         self.file.read_exact_at(chunk.offset(), &mut bytes).ok()?;
-        checkpoint.matches(chunk, &bytes).then(|| blake3::keyed_hash(key, &bytes).into())
+        checkpoint.matches(chunk, &bytes).then(|| proof_of(&bytes, key))
     }
 
     /// Its room is free once nobody is reading it.
@@ -72,16 +69,17 @@ impl Checkpoint {
         Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
     }
 
-    /// Shows that this machine can give `chunk`, and could after a power cut.
-    pub fn prove(&self, chunk: Chunk, key: &[u8; 32]) -> Option<Proof> {
-        let from_disk = || match (&self.origin, &self.store) {
-            (Some(Origin { is_remote: false, .. }), _) | (_, None) => self.read_chunk(chunk),
-            (_, Some(store)) => {
-                let _lock = store.sync(chunk.part).ok()?;
-                self.read_chunk(chunk)
-            }
+    /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is not about to be deleted.
+    pub fn read_lasting_chunk(&self, chunk: Chunk) -> Option<Vec<u8>> {
+        let _lock = match (&self.origin, &self.store) {
+            (Some(Origin { is_remote: false, .. }), _) | (_, None) => None,
+            (_, Some(store)) => Some(store.sync(chunk.part).ok()?),
         };
-        let bytes = from_disk().or_else(|| self.download_chunk(chunk).ok())?;
-        Some(blake3::keyed_hash(key, &bytes).into())
+        self.read_chunk(chunk)
     }
+}
+
+/// Shows that a node has a chunk's `bytes`, if the asker has just chosen the `key`.
+pub fn proof_of(bytes: &[u8], key: &[u8; 32]) -> [u8; 32] {
+    blake3::keyed_hash(key, bytes).into()
 }

@@ -61,6 +61,15 @@ pub struct WebFile {
     pub version: Option<String>,
 }
 
+/// Which upload of a file may be read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Upload {
+    /// Only the one that was opened.
+    Opened,
+    /// Any of the same length, for bytes that are then checked by their hash.
+    Any,
+}
+
 /// Why an attempt failed.
 enum Failure {
     Passing(io::Error),
@@ -228,13 +237,13 @@ impl WebFile {
         &self.url
     }
 
-    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64, upload: Upload) -> io::Result<()> {
         let mut filled = 0;
         persevere(|brought| {
             if filled == bytes.len() {
                 return Ok(());
             }
-            let mut response = self.get(offset + filled as u64, (bytes.len() - filled) as u64)?;
+            let mut response = self.get(offset + filled as u64, (bytes.len() - filled) as u64, upload)?;
             let mut body = response.body_mut().as_reader();
             while filled < bytes.len() {
                 match body.read(&mut bytes[filled..]).map_err(Failure::Passing)? {
@@ -249,10 +258,10 @@ impl WebFile {
     }
 
     /// A response whose body begins at `offset` of this very file.
-    fn get(&self, offset: u64, length: u64) -> Result<Response<Body>, Failure> {
+    fn get(&self, offset: u64, length: u64, upload: Upload) -> Result<Response<Body>, Failure> {
         let response = self.get_range(Some((offset, length)))?;
         let range = content_range(&response).map_err(Failure::Final)?;
-        if range != (offset, self.length) || version(&response) != self.version {
+        if range != (offset, self.length) || upload == Upload::Opened && version(&response) != self.version {
             return Err(Failure::Final(io::Error::other("the file on the server has changed")));
         }
         Ok(response)

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
-use super::stream::{Ask, WEIGHTS_PROTOCOL, read, send};
+use super::stream::{Ask, WEIGHTS_PROTOCOL, read_when_ready, send};
 use super::wanted::{OVERDUE, Wanted};
 use crate::call::Call;
 use crate::{Client, FetchEvent, Identity, JoinAddress, NetError, NodeOptions, peer_name};
@@ -353,7 +353,7 @@ impl Pipeline {
         for chunk in more {
             send(call.stream(), &Ask::Chunk(chunk)).await?;
         }
-        read(call.stream(), CHUNK_BYTES).await
+        read_when_ready(call.stream(), CHUNK_BYTES).await
     }
 }
 

@@ -8,7 +8,7 @@ use relay_model::{Checkpoint, Part, SparePart};
 use relay_protocol::Contact;
 use tokio::task::spawn_blocking;
 
-use super::stream::{Ask, WEIGHTS_PROTOCOL, read, send};
+use super::stream::{Ask, WEIGHTS_PROTOCOL, read_when_ready, send};
 use crate::call::Call;
 use crate::{NodeOptions, peer_name};
 
@@ -77,7 +77,7 @@ async fn has_all(node: &NodeOptions, spare: &Arc<SparePart>, source: &Contact) -
             send(call.stream(), &Ask::Proof { chunk, key }).await?;
         }
         for (_, proof) in expected {
-            if read(call.stream(), proof.len()).await? != proof {
+            if read_when_ready(call.stream(), proof.len()).await? != proof {
                 return Ok(false);
             }
         }

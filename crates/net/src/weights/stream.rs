@@ -1,7 +1,7 @@
 //! What passes over a stream of weights.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::{Stream, StreamProtocol};
@@ -17,6 +17,12 @@ pub const PIECE_BYTES: usize = 8 << 10;
 
 /// A node that takes longer over one piece is given up.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// In the place of a length, it says that the giver is still waiting for its web server or its disk.
+pub const NOT_YET: u32 = u32::MAX;
+
+/// A chunk takes nearly so long from the slowest web server that is of any use.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
@@ -48,9 +54,26 @@ pub async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
 }
 
 pub async fn read(stream: &mut Stream, most_bytes: usize) -> io::Result<Vec<u8>> {
+    let length = read_length(stream).await?;
+    read_bytes(stream, length as usize, most_bytes).await
+}
+
+/// As [`read`], for an answer that may begin with [`NOT_YET`].
+pub async fn read_when_ready(stream: &mut Stream, most_bytes: usize) -> io::Result<Vec<u8>> {
+    let (began, mut length) = (Instant::now(), NOT_YET);
+    while length == NOT_YET && began.elapsed() < LONGEST_WAIT {
+        length = read_length(stream).await?;
+    }
+    read_bytes(stream, length as usize, most_bytes).await
+}
+
+async fn read_length(stream: &mut Stream) -> io::Result<u32> {
     let mut length = [0; 4];
     timeout(PATIENCE, stream.read_exact(&mut length)).await??;
-    let length = u32::from_le_bytes(length) as usize;
+    Ok(u32::from_le_bytes(length))
+}
+
+async fn read_bytes(stream: &mut Stream, length: usize, most_bytes: usize) -> io::Result<Vec<u8>> {
     if length > most_bytes {
         return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{length} bytes are too many")));
     }

@@ -53,7 +53,9 @@ fn true_answer(model: &Model, ask: &[u8]) -> Vec<u8> {
     match postcard::from_bytes(ask).unwrap() {
         Ask::Manifest => checkpoint.manifest_bytes().to_vec(),
         Ask::Chunk(chunk) => checkpoint.read_chunk(chunk).unwrap(),
-        Ask::Proof { chunk, key } => checkpoint.prove(chunk, &key).unwrap().into(),
+        Ask::Proof { chunk, key } => {
+            relay_model::proof_of(&checkpoint.read_chunk(chunk).unwrap(), &key).into()
+        }
     }
 }
 
