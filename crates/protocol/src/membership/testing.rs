@@ -353,7 +353,7 @@ impl Swarm {
                                     span.blocks().filter(|it| !disk.stored.contains(it)).count()
                             {
                                 disk.fetches += 1;
-                                end.0 = end.0 + BLOCK_FETCH_TIME * lacking as u32;
+                                end.0 += BLOCK_FETCH_TIME * lacking as u32;
                                 if disk.is_full {
                                     end = (now, Event::DiskFull);
                                 }
