@@ -6,7 +6,7 @@ import threading
 import time
 
 import pytest
-from harness import ENVIRONMENT, Process, run, until
+from harness import ENVIRONMENT, Process, reference, run, until
 
 MODEL = "--model hf:ada/fish"
 
@@ -72,3 +72,31 @@ def test_a_chunk_passes_through_that_takes_the_server_over_ten_seconds(hub, serv
     founder = serve(f"{MODEL} --span 0")
     hub.ranges, hub.slow_range_s = [], 11
     assert serve(f"--join {founder.address} --blocks 1..2").until("serving")
+
+
+@pytest.mark.parametrize("home", ["--data {}/data", "--invite --listen 127.0.0.1:0"])
+def test_a_founder_comes_back_to_its_commit(hub, serve, tmp_path, home):
+    command = f"{MODEL} {home.format(tmp_path)}"
+    first = serve(f"{command} --span 0")
+    first.kill()
+    hub.commits.append(hub.commits[0] | template("!!"))
+    second = serve(f"{command} --span 3")
+    assert second.until("serving") and second.peer == first.peer
+
+
+def test_a_volunteer_joins_by_a_name_whose_template_has_been_mended_since(hub, serve, tmp_path):
+    founder = serve(f"{MODEL} --span 0")
+    hub.commits.append(hub.commits[0] | template("!!"))
+    serve(f"--join {founder.address} {MODEL} --span 3").until("serving")
+    answer = run(*f"generate --json --join {founder.address} --ids 1,2 --max-tokens 4 --temperature 0".split())
+    assert reference([1, 2], 4, tmp_path / "model")["digest"] in answer.stdout.decode()
+
+
+def test_peers_that_have_their_weights_come_back_while_the_hub_is_closed(hub, serve, tmp_path):
+    founder = serve(f"{MODEL} --blocks 0..2 --data {tmp_path}/founder")
+    volunteer = serve(f"{MODEL} --blocks 2..3 --data {tmp_path}/volunteer --join {founder.address}")
+    assert founder.until("serving") and volunteer.until("serving")
+    hub.is_closed = True
+    for peer in [volunteer, founder]:
+        peer.kill()
+        assert serve(peer.args.removeprefix("serve")).until("serving")

@@ -52,29 +52,34 @@ impl Location {
     }
 
     /// `OWNER/REPOSITORY`, perhaps with `@REVISION`, and then perhaps `/FILE.gguf` or `:QUANTISATION`.
-    pub fn on_hub(name: &str) -> Result<Location, String> {
+    /// All files are read at one commit, which it returns: the given one, or else the revision's latest.
+    pub fn on_hub(name: &str, commit: Option<&str>) -> Result<(Location, Option<String>), String> {
         let (name, quantisation) = name.split_once(':').map_or((name, None), |(name, tag)| (name, Some(tag)));
         let mut pieces = name.splitn(3, '/');
         let (owner, repository) = (pieces.next().unwrap_or_default(), pieces.next().unwrap_or_default());
         let (repository, revision) = repository.split_once('@').unwrap_or((repository, "main"));
 
         let hub = Hub::from_environment();
-        let folder = Folder::Web(hub.folder(&format!("{owner}/{repository}/resolve/{revision}/")));
+        let path = |revision: &str| format!("{owner}/{repository}/resolve/{revision}/");
+        let named = hub.folder(&path(revision));
+        let commit = commit.map(String::from).or_else(|| named.commit());
+        let folder =
+            Folder::Web(named.pinned_to(commit.as_deref().map(|it| hub.endpoint.clone() + &path(it))));
         if let Some(file) = pieces.next() {
-            return Ok(Location::of_gguf(folder, file));
+            return Ok((Location::of_gguf(folder, file), commit));
         }
         // A repository of GGUF files may have a `config.json` too.
         let has = |name| folder.text(name).map(|text| text.is_some());
         if quantisation.is_none() && has("config.json")? && has("tokenizer_config.json")? {
-            return Ok(Location { folder, gguf: None, name: repository.into() });
+            return Ok((Location { folder, gguf: None, name: repository.into() }, commit));
         }
         let files = hub.gguf_files(&format!("{owner}/{repository}"), revision)?;
         if files.is_empty() && quantisation.is_none() {
-            return Ok(Location { folder, gguf: None, name: repository.into() });
+            return Ok((Location { folder, gguf: None, name: repository.into() }, commit));
         }
         let file = choose(&files, quantisation)?;
         check_plain(file)?;
-        Ok(Location::of_gguf(folder, file))
+        Ok((Location::of_gguf(folder, file), commit))
     }
 
     fn of_gguf(folder: Folder, file: &str) -> Location {

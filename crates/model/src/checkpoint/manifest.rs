@@ -78,14 +78,13 @@ impl Manifest {
         if encodings.all(is_f32) { Precision::Full } else { Precision::Half }
     }
 
-    /// Whether the two differ in nothing but their hashes.
+    /// Whether the two differ in nothing but their hashes and their text settings, which publishers often mend.
     pub fn has_shape_of(&self, other: &Manifest) -> bool {
-        let alike = |(ours, theirs): (&Listing, &Listing)| {
-            ours.encodings == theirs.encodings && ours.bytes == theirs.bytes
+        let alike = |part| {
+            let (ours, theirs) = (self.part(part), other.part(part));
+            ours.encodings == theirs.encodings && (ours.bytes == theirs.bytes || part == Part::Ends)
         };
-        self.config == other.config
-            && self.end_tokens == other.end_tokens
-            && self.listings.iter().zip(&other.listings).all(alike)
+        self.config == other.config && self.end_tokens == other.end_tokens && self.parts().all(alike)
     }
 
     /// Makes sure that nothing in it can make the arithmetic panic.

@@ -109,6 +109,11 @@ impl Checkpoint {
         self.origin.as_ref().is_some_and(|origin| origin.is_remote)
     }
 
+    /// The commit at which its files are read, if they are on the Hub.
+    pub fn commit(&self) -> Option<&str> {
+        self.origin.as_ref()?.commit.as_deref()
+    }
+
     /// The parts that a holder of `blocks` computes with. The last block's holder samples, as a client does.
     pub fn parts_for(&self, blocks: Range<u16>) -> Vec<Part> {
         let samples = blocks.contains(&(self.manifest.config.blocks() - 1));

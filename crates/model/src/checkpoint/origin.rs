@@ -12,6 +12,8 @@ pub struct Origin {
     /// As the user named them, less any secret in a URL.
     pub path: PathBuf,
     pub is_remote: bool,
+    /// Of a repository on the Hub.
+    pub commit: Option<String>,
     /// For each part.
     pub extents: Vec<Vec<Extent>>,
 }

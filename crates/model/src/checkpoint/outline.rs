@@ -26,12 +26,17 @@ pub struct Outline {
 impl Outline {
     /// Reads the settings and headers of a GGUF file or a Hugging Face folder, on disk or on the web.
     pub fn read(spec: &ModelSpec) -> Result<Outline, ModelError> {
+        Outline::read_at(spec, None)
+    }
+
+    /// The same, but a name on the Hub is read at this [commit](Checkpoint::commit).
+    pub fn read_at(spec: &ModelSpec, commit: Option<&str>) -> Result<Outline, ModelError> {
         let path = PathBuf::from(spec.without_secrets());
         let read = || {
-            let Location { folder, gguf, name } = match spec {
-                ModelSpec::Path(path) => Location::on_disk(path),
-                ModelSpec::Url(url) => Location::at_url(url),
-                ModelSpec::Hub(name) => Location::on_hub(name)?,
+            let (Location { folder, gguf, name }, commit) = match spec {
+                ModelSpec::Path(path) => (Location::on_disk(path), None),
+                ModelSpec::Url(url) => (Location::at_url(url), None),
+                ModelSpec::Hub(name) => Location::on_hub(name, commit)?,
                 ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => return Err("it has no files".into()),
             };
             let contents = match gguf {
@@ -42,7 +47,7 @@ impl Outline {
             Ok(Outline {
                 name: ModelInfo::printable_name(&name),
                 manifest,
-                origin: Origin { path: path.clone(), is_remote: spec.is_remote(), extents },
+                origin: Origin { path: path.clone(), is_remote: spec.is_remote(), commit, extents },
             })
         };
         read().map_err(|problem| ModelError::Unusable { path, problem })
@@ -124,7 +129,7 @@ fn fingerprint(extents: &[Extent]) -> Option<blake3::Hash> {
             Extent::Memory(bytes) => hasher.update(bytes),
             Extent::File { file, offset, length } => {
                 let File::Web(file) = &**file else { return None };
-                let place = (file.url(), file.version.as_ref()?, file.length, offset, length);
+                let place = (&file.named_url, file.version.as_ref()?, file.length, offset, length);
                 hasher.update(&postcard::to_stdvec(&place).ok()?)
             }
         };

@@ -38,6 +38,8 @@ pub struct WebFolder {
     /// A file's URL is its name between these two.
     prefix: String,
     query: String,
+    /// Takes the place of `prefix` in requests, if that names a branch whose files may change.
+    pinned_prefix: Option<String>,
     /// Sent to the folder's own server, and never to another that it redirects to.
     token: Option<String>,
     pause: Pause,
@@ -54,6 +56,8 @@ struct Link {
 pub struct WebFile {
     folder: WebFolder,
     url: String,
+    /// The same, whichever commit is read.
+    pub named_url: String,
     /// Where `url` leads, if it redirects. Asking there directly saves a round trip, and the Hub's rate limit.
     shortcut: Option<Mutex<Link>>,
     pub length: u64,
@@ -100,9 +104,28 @@ impl WebFolder {
             fence,
             prefix,
             query,
+            pinned_prefix: None,
             token,
             pause: Pause::default(),
         }
+    }
+
+    pub fn pinned_to(self, pinned_prefix: Option<String>) -> WebFolder {
+        WebFolder { pinned_prefix, ..self }
+    }
+
+    /// The commit that the folder now shows. The Hub tells it for any file, even one that is missing.
+    pub fn commit(&self) -> Option<String> {
+        let link = Link::own(&self.url("config.json")).ok()?;
+        let told = persevere(|_| {
+            let response = self.ask(&link, None)?;
+            match header(&response, "x-repo-commit") {
+                None => self.check(&response).map(|()| None),
+                told => Ok(told.map(String::from)),
+            }
+        });
+        told.ok()?
+            .filter(|commit| commit.len() == 40 && commit.bytes().all(|digit| digit.is_ascii_hexdigit()))
     }
 
     pub fn open(&self, name: &str) -> io::Result<WebFile> {
@@ -113,7 +136,8 @@ impl WebFolder {
         // Reading the one byte frees the connection for the next request.
         let _ = response.body_mut().with_config().limit(2).read_to_vec();
         let shortcut = (answered != own).then(|| Mutex::new(self.resolve(&own).unwrap_or(answered)));
-        Ok(WebFile { folder: self.clone(), url, shortcut, length, version: version(&response) })
+        let named_url = format!("{}{name}{}", self.prefix, self.query);
+        Ok(WebFile { folder: self.clone(), url, named_url, shortcut, length, version: version(&response) })
     }
 
     /// All of a file. Servers need not take ranges for this.
@@ -137,7 +161,7 @@ impl WebFolder {
     }
 
     fn url(&self, name: &str) -> String {
-        format!("{}{name}{}", self.prefix, self.query)
+        format!("{}{name}{}", self.pinned_prefix.as_ref().unwrap_or(&self.prefix), self.query)
     }
 
     /// One request. `range` is an offset and a length, where a length of 0 means the rest.
@@ -233,10 +257,6 @@ impl Link {
 }
 
 impl WebFile {
-    pub fn url(&self) -> &str {
-        &self.url
-    }
-
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64, upload: Upload) -> io::Result<()> {
         let mut filled = 0;
         persevere(|brought| {

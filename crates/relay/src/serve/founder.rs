@@ -37,6 +37,13 @@ pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
     Ok(folder)
 }
 
+/// The memory of the swarm that was founded from the place on the web that `--model` names, if any.
+pub fn memory_by_source(swarm: &Swarm) -> Memory {
+    let all = relay_disk::state_dir().and_then(|state| fs::read_dir(state.join("founded")));
+    let mut memories = all.into_iter().flatten().flatten().map(|folder| Memory::cached(folder.path()));
+    memories.find(|memory| swarm.names_source_of(memory)).unwrap_or_default()
+}
+
 /// Earlier releases kept a founder's files in the cache. Those of the test model's founder were only a key. Others that
 /// name no model are taken to be of `present`.
 fn copy_from_cache(all: &Path, present: &Label) -> anyhow::Result<()> {

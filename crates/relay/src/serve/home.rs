@@ -32,17 +32,18 @@ impl Home {
         let mut home = match dir {
             Some(dir) => {
                 let home = Home::in_folder(dir, swarm)?;
-                Home { model: swarm.open_named_model(output)?, ..home }
+                Home { model: swarm.open_named_model(&home.memory, output)?, ..home }
             }
             // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
             None if invites && !swarm.is_named() => {
-                let model = swarm.open_named_model(output)?;
+                let model = swarm.open_named_model(&founder::memory_by_source(swarm), output)?;
                 let model = model.map_or_else(|| default_model(&Memory::default()), Ok)?;
                 let home = Home::in_folder(&founder::folder(swarm, model.info())?, swarm)?;
                 Home { model: Some(model), ..home }
             }
             None => {
-                let (model, mut memory) = (swarm.open_named_model(output)?, swarm.cached_memory());
+                let (model, mut memory) =
+                    (swarm.open_named_model(&Memory::default(), output)?, swarm.cached_memory());
                 Home { model, ..Home::new(seat::take(swarm, &mut memory), memory) }
             }
         };

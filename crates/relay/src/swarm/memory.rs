@@ -134,6 +134,23 @@ impl Memory {
         Ok(())
     }
 
+    /// Whether the pinned model was read from the place on the web that `spec` names.
+    pub fn came_from_web(&self, spec: &ModelSpec) -> bool {
+        spec.is_remote() && self.pin.as_ref().is_some_and(|pin| pin.came_from(spec))
+    }
+
+    /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
+    pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
+        let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
+        Outline::read_at(spec, pin.and_then(|pin| pin.commit.as_deref()))
+    }
+
+    /// The pinned model, if that came from `spec`, whose server has just failed with `error`.
+    pub fn open_despite(&self, error: ModelError, spec: &ModelSpec, weights: &Path) -> anyhow::Result<Model> {
+        let pinned = if self.came_from_web(spec) { self.open_model(weights)? } else { None };
+        Ok(pinned.ok_or(error)?)
+    }
+
     /// The error for a swarm that runs `theirs`, which is not the pinned model.
     pub fn mismatch(&self, theirs: &str) -> BadInput {
         let ours = self.pin.as_ref().map_or("", |pin| &pin.model);
@@ -170,7 +187,7 @@ impl Memory {
         };
         let with_web = || {
             let (web, model) = (pin.web.as_ref()?, fetched()?);
-            Outline::read(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
+            self.outline(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
         };
         Ok(own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched))
     }
@@ -244,6 +261,8 @@ impl Memory {
         };
         let named_web = flags.model.clone().filter(|spec| spec.is_remote() && self.is_binding);
         let web = named_web.or_else(|| self.pin_of(model)?.web.clone());
+        let commit = node.model.checkpoint().and_then(Checkpoint::commit).map(String::from);
+        let commit = commit.or_else(|| self.pin_of(model).filter(|pin| pin.web == web)?.commit.clone());
         if let Some(checkpoint) = node.model.checkpoint() {
             self.write(MANIFEST_FILE, checkpoint.manifest_bytes())?;
         }
@@ -253,6 +272,7 @@ impl Memory {
             manifest: model.manifest,
             file,
             web,
+            commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
             join: named.iter().map(JoinTarget::to_string).collect(),

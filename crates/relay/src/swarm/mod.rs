@@ -89,9 +89,19 @@ impl Swarm {
     }
 
     /// The model that `--model` names, unless that is only where a volunteer gets the weights of the swarm's.
-    pub fn open_named_model(&self, output: Output) -> anyhow::Result<Option<Model>> {
+    pub fn open_named_model(&self, memory: &Memory, output: Output) -> anyhow::Result<Option<Model>> {
         let spec = self.model.as_ref().filter(|spec| !spec.is_remote() || self.join.is_empty());
-        spec.map(|spec| open_model(spec, &self.weights_dir(), output)).transpose()
+        let open = |spec: &ModelSpec| match spec.is_remote().then(|| memory.outline(spec)) {
+            None => Ok(Model::open(spec)?),
+            Some(Ok(files)) => hash(files, &self.weights_dir(), output),
+            Some(Err(error)) => memory.open_despite(error, spec, &self.weights_dir()),
+        };
+        spec.map(open).transpose()
+    }
+
+    /// Whether `--model` names the place on the web that `memory`'s model came from.
+    pub fn names_source_of(&self, memory: &Memory) -> bool {
+        self.model.as_ref().is_some_and(|spec| memory.came_from_web(spec))
     }
 
     /// Refuses `--model`, which was opened as `model`, if it has changed since `memory` was of it.
@@ -101,7 +111,7 @@ impl Swarm {
 
     /// Finds the swarm and opens its model, without fetching any weights.
     pub async fn node_options(&self, memory: &Memory, output: Output) -> anyhow::Result<NodeOptions> {
-        Ok(self.find(self.open_named_model(output)?, memory, Fallback::AnyPeer, output).await?.0)
+        Ok(self.find(self.open_named_model(memory, output)?, memory, Fallback::AnyPeer, output).await?.0)
     }
 
     /// The same for one who runs sessions, and so needs the head and the tokenizer.
@@ -288,7 +298,10 @@ impl Swarm {
         memory: &Memory,
         key: Option<SwarmKey>,
     ) -> anyhow::Result<Model> {
-        let files = Outline::read(spec)?;
+        let files = match memory.outline(spec) {
+            Ok(files) => files,
+            Err(error) => return memory.open_despite(error, spec, &self.weights_dir()),
+        };
         let model = match find_swarm(&self.join, key, None).await {
             Ok((found, theirs)) => self.open_theirs(&theirs, &[found], key).await?,
             Err(error) => memory.open_model(&self.weights_dir())?.ok_or(error).context(self.cannot_join())?,
@@ -325,8 +338,12 @@ pub fn open_model(spec: &ModelSpec, dir: &Path, output: Output) -> anyhow::Resul
     if !spec.is_remote() {
         return Ok(Model::open(spec)?);
     }
+    hash(Outline::read(spec)?, dir, output)
+}
+
+fn hash(files: Outline, dir: &Path, output: Output) -> anyhow::Result<Model> {
     let mut shown = None;
-    let checkpoint = Outline::read(spec)?.hash(Some(dir), |bytes, total_bytes| {
+    let checkpoint = files.hash(Some(dir), |bytes, total_bytes| {
         let start = || {
             let size = ByteSize(total_bytes).display().si();
             output

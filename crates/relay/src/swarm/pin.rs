@@ -18,6 +18,9 @@ pub struct Pin {
     pub file: Option<PathBuf>,
     /// Or the files on the web that it named. A URL may hold a password.
     pub web: Option<ModelSpec>,
+    /// At which those were read, if they are on the Hub.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commit: Option<String>,
     pub is_private: bool,
     /// It tells one private swarm of a model from another. Earlier releases wrote none.
     pub key_hash: Option<String>,
