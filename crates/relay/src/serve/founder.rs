@@ -105,7 +105,7 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
     if !exists(&later) && !exists(&folder.join(OWNER_FILE)) {
         set_owner(folder, model)?;
     }
-    let is_first = !exists(&later) && owner(folder)? == *model;
+    let is_first = !exists(&later) && owns_first_key(folder, model)?;
     let file = if is_first { first } else { later };
     if !exists(&file) {
         let key = SwarmKey::create(&file)?;
@@ -132,20 +132,36 @@ fn owner(folder: &Path) -> anyhow::Result<Label> {
     match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
         [label, again] if label == again && Label::is_well_formed(label) => Ok(Label(label.into())),
         // As earlier releases wrote it.
-        [label] if Label::is_well_formed(label) => {
-            let label = Label(label.into());
-            let _ = folder.join(KEY_FILE).exists().then(|| set_owner(folder, &label));
-            Ok(label)
-        }
-        _ => bail!(BadInput(format!(
-            "{} is damaged, or another program's; restore it, choose another --data, or move it away if there is no \
-             {KEY_FILE} or that is the key of the swarm that was last run there",
-            file.display()
-        ))),
+        [label] if Label::is_well_formed(label) => Ok(Label(label.into())),
+        _ => bail!(damaged(&file)),
     }
 }
 
+/// A note of one line cannot be checked. It is made whole if it names `model`, and refused if it may be the start of its name.
+fn owns_first_key(folder: &Path, model: &Label) -> anyhow::Result<bool> {
+    let (owner, file) = (owner(folder)?, folder.join(OWNER_FILE));
+    if owner != *model && model.0.starts_with(&owner.0) && relay_disk::holds(&file, owner.0.as_bytes()) {
+        bail!(damaged(&file));
+    }
+    if owner == *model && folder.join(KEY_FILE).exists() && !relay_disk::holds(&file, &note(model)) {
+        let _ = set_owner(folder, model);
+    }
+    Ok(owner == *model)
+}
+
+fn damaged(note: &Path) -> BadInput {
+    BadInput(format!(
+        "{} is damaged, or another program's; restore it, choose another --data, or move it away if there is no \
+         {KEY_FILE} or that is the key of the swarm that was last run there",
+        note.display()
+    ))
+}
+
+fn note(model: &Label) -> Vec<u8> {
+    format!("{0}\n{0}\n", model.0).into()
+}
+
 fn set_owner(folder: &Path, model: &Label) -> anyhow::Result<()> {
-    relay_disk::replace(&folder.join(OWNER_FILE), format!("{0}\n{0}\n", model.0).as_bytes(), Readers::Usual)
+    relay_disk::replace(&folder.join(OWNER_FILE), &note(model), Readers::Usual)
         .with_context(|| format!("cannot write to {}; choose another --data", folder.display()))
 }

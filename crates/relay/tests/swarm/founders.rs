@@ -220,6 +220,17 @@ fn a_note_of_a_key_s_model_whose_lines_are_joined_by_a_letter_or_cut_short_is_re
 }
 
 #[test]
+fn a_note_that_is_cut_to_another_model_s_label_founds_no_other_swarm() {
+    let (ada, flags) = (Machine::new(), "--model seeded:24 --data own");
+    let (first, file) = (found(&ada, flags), ada.path("own/swarm.key.model"));
+    fs::write(&file, "seeded-2").unwrap();
+    let outcome = ada.run(&format!("serve --invite {HERE} {flags}")).next_line().unwrap();
+    assert!(outcome.is("error") && outcome.text("message").contains("swarm.key.model is damaged"));
+    fs::remove_file(&file).unwrap();
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
 fn two_equal_lines_that_are_no_label_found_no_other_swarm() {
     let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
     found(&ada, flags);
