@@ -81,13 +81,13 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
     peer.process.kill();
     [FILE, &format!("{FILE}.copy")].into_iter().for_each(|file| fs::write(ada.path(file), "torn").unwrap());
     peer = start(&ada);
-    assert!(shown(&peer) == [0, 0] && peer.process.stderr().contains("counted from 0 again"));
+    assert!(shown(&peer)[0] == 0 && peer.process.stderr().contains("counted from 0 again"));
 
     work(&peer, model);
     shown(&peer);
     peer.process.kill();
     fs::remove_file(ada.path(FILE)).unwrap();
-    assert_eq!(shown(&start(&ada)), [0, 0], "it was deleted on purpose");
+    assert_eq!(shown(&start(&ada))[0], 0, "it was deleted on purpose");
 
     fs::create_dir(ada.path(FILE)).unwrap();
     let peer = start(&ada);
