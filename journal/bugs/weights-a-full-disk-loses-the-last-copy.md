@@ -4,6 +4,7 @@
 
 **How it showed.** Found by two independent tests, of restarts and of networks. The founder's file was gone, and disks had room for one and a half spans.
 After one peer's reboot, 7 of 18 swarms had blocks that were whole on no disk. After a power cut of all peers, 9 of 9 had.
+A test of the operator's tools then had a second peer on the same cache delete the only copy of blocks that the first was serving.
 
 **Cause.** A peer [took other blocks](weights-a-returning-peer-ignores-its-disk.md), filled its disk, and then deleted all its old blocks. It asked nobody whether they had a copy, and spared no peer that shared the folder.
 

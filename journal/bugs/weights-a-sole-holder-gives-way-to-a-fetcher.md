@@ -3,6 +3,7 @@
 **Status:** fixed
 
 **How it showed.** Found by an independent test of restarts and upgrades. In 6 of 15 swarms a session resumed 35 to 39 s after its holder was back, and not 5 or 6 s.
+In a test of the operator's tools, a peer spent 160 s on a fetch that was no longer needed, while the blocks on its disk had no holder.
 
 **Cause.** A spare peer had moved to the hole, and waited for weights that nobody up had. The returning peer counted it as a holder, so both halves of the model looked alike.
 Nor could the spare peer ever leave that fetch, whatever became of the blocks that it had.

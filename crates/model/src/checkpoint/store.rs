@@ -46,7 +46,8 @@ impl Store {
             self.wait_for(chunk.part, File::options().read(true).write(true).create(true).truncate(false))?;
         let (written, mut reserved) = (file.write_all_at(chunk.offset(), bytes), self.reserved());
         if reserved.iter().all(|(part, _)| *part != chunk.part) {
-            reserved.push((chunk.part, file));
+            // A file that stayed open for writing would keep its file system from being made read-only.
+            reserved.push((chunk.part, self.wait_for(chunk.part, File::options().read(true))?));
         }
         written
     }
