@@ -26,7 +26,7 @@ use crate::error::ApiError;
 use crate::keys::Account;
 use crate::metrics::stall_reason;
 use crate::response_store::Owner;
-use crate::turns::Turn;
+use crate::turns::{Size, Turn};
 use crate::unverified::{self, Unverified};
 
 /// A request runs fewer taps at once rather than have them take more than this.
@@ -111,7 +111,10 @@ impl Caller {
         let turn = turns.join(
             self.account.clone(),
             self.is_spare,
-            request.prompt.len(),
+            Size {
+                prompt_tokens: request.prompt.len(),
+                positions: request.prompt.len() + request.max_tokens as usize,
+            },
             surveyor.capacity(self.is_spare),
         );
         let request =

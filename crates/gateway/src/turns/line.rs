@@ -20,6 +20,8 @@ const FEW: usize = 4;
 const MOST_EASY: usize = 8;
 /// Peers let a prompt pass those that are so many times as long, which may take minutes.
 const FAR_LONGER: usize = 32;
+/// Room that is too small for one session may well hold another that is so many times smaller, and that delays the first but little.
+const FAR_SMALLER: usize = 4;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
 const COURTESY: Duration = Duration::from_secs(10);
 
@@ -41,6 +43,14 @@ pub enum Stage {
     Owed,
     /// It has begun to answer.
     Running,
+}
+
+/// What a session asks of the swarm.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub prompt_tokens: usize,
+    /// With those of its longest answer.
+    pub positions: usize,
 }
 
 /// A user's name, and whether these are its spare sessions.
@@ -67,15 +77,15 @@ pub struct Line {
 struct Party {
     account: Arc<Account>,
     is_spare: bool,
-    /// For each [`Stage`], its sessions' numbers and the lengths of their prompts.
-    stages: [BTreeMap<u64, usize>; 4],
+    /// For each [`Stage`], its sessions' numbers and sizes.
+    stages: [BTreeMap<u64, Size>; 4],
     signals: BTreeMap<u64, watch::Sender<Signal>>,
     /// When it last had a turn, as a ticket's number.
     last_turn: u64,
 }
 
 impl Party {
-    fn at(&self, stage: Stage) -> &BTreeMap<u64, usize> {
+    fn at(&self, stage: Stage) -> &BTreeMap<u64, Size> {
         &self.stages[stage as usize]
     }
 
@@ -86,12 +96,12 @@ impl Party {
 
     /// `None` takes the session out. Returns its prompt's length.
     fn put(&mut self, number: u64, stage: Option<Stage>) -> usize {
-        let tokens = self.stages.iter_mut().find_map(|it| it.remove(&number)).expect("it is in some stage");
+        let size = self.stages.iter_mut().find_map(|it| it.remove(&number)).expect("it is in some stage");
         match stage {
-            Some(stage) => _ = self.stages[stage as usize].insert(number, tokens),
+            Some(stage) => _ = self.stages[stage as usize].insert(number, size),
             None => _ = self.signals.remove(&number),
         }
-        tokens
+        size.prompt_tokens
     }
 }
 
@@ -100,7 +110,7 @@ impl Line {
         &mut self,
         account: &Arc<Account>,
         is_spare: bool,
-        tokens: usize,
+        size: Size,
     ) -> (Ticket, watch::Receiver<Signal>) {
         self.tickets += 1;
         let ticket = Ticket { party: (account.name.clone(), is_spare), number: self.tickets };
@@ -115,7 +125,7 @@ impl Line {
         party.account = account.clone();
         let (sender, signal) = watch::channel(Signal::Wait);
         party.signals.insert(ticket.number, sender);
-        party.stages[Stage::Waiting as usize].insert(ticket.number, tokens);
+        party.stages[Stage::Waiting as usize].insert(ticket.number, size);
         self.call();
         (ticket, signal)
     }
@@ -177,6 +187,19 @@ impl Line {
             party.signals[&number].send_replace(Signal::Go);
             self.tickets += 1;
             party.last_turn = self.tickets;
+            if !party.is_spare {
+                let (account, open) = (party.account.clone(), party.open());
+                self.keep_spare_within_limit(&account, open);
+            }
+        }
+    }
+
+    /// Ends a user's youngest spare sessions, as far as its `others` have taken their part of its limit.
+    fn keep_spare_within_limit(&self, account: &Account, others: usize) {
+        let Some(spare) = self.parties.get(&(account.name.clone(), true)) else { return };
+        let open = spare.signals.values().filter(|signal| *signal.borrow() == Signal::Go);
+        for signal in open.skip(account.max_sessions.load(Relaxed).saturating_sub(others)) {
+            signal.send_replace(Signal::GiveWay);
         }
     }
 
@@ -191,8 +214,12 @@ impl Line {
     }
 
     fn has_room_for(&self, party: &Party) -> bool {
+        let next = party.at(Stage::Waiting).values().next().copied().unwrap_or_default();
+        let may_pass = |owed: &Size| {
+            !party.is_spare && party.open() == 0 && next.positions <= owed.positions / FAR_SMALLER
+        };
         let goes_before = |other: &Party| {
-            !other.at(Stage::Owed).is_empty()
+            !other.at(Stage::Owed).values().all(may_pass)
                 && (party.is_spare || other.at(Stage::Running).len() <= party.open())
         };
         match party.is_spare {
@@ -201,9 +228,11 @@ impl Line {
             false if party.signals.len() <= FEW => true,
             true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
             _ => {
-                let next = party.at(Stage::Waiting).values().next().unwrap_or(&0);
                 let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
-                let with_next = starting.filter(|&&tokens| tokens <= FAR_LONGER * next).chain([next]);
+                let with_next = starting
+                    .chain([&next])
+                    .map(|size| size.prompt_tokens)
+                    .filter(|&tokens| tokens <= FAR_LONGER * next.prompt_tokens);
                 let (prompts, tokens) = (with_next.clone().count(), with_next.sum());
                 prompts <= self.capacity.peers.max(1)
                     || prompts <= MOST_EASY && tokens <= self.capacity.easy_tokens
@@ -241,6 +270,10 @@ mod tests {
 
     type Place = (Ticket, watch::Receiver<Signal>);
 
+    fn size(tokens: usize) -> Size {
+        Size { prompt_tokens: tokens, positions: tokens }
+    }
+
     fn shared() -> Line {
         Line {
             is_shared: true,
@@ -250,7 +283,7 @@ mod tests {
     }
 
     fn join(line: &mut Line, account: &Arc<Account>, is_spare: bool, count: usize) -> Vec<Place> {
-        (0..count).map(|_| line.join(account, is_spare, 10)).collect()
+        (0..count).map(|_| line.join(account, is_spare, size(10))).collect()
     }
 
     fn run(line: &mut Line, places: &[Place]) {
@@ -287,7 +320,7 @@ mod tests {
     #[test]
     fn far_longer_prompts_stop_no_crowd() {
         let mut line = shared();
-        let _long = [(); 2].map(|()| line.join(&Account::new("bob"), false, 100_000));
+        let _long = [(); 2].map(|()| line.join(&Account::new("bob"), false, size(100_000)));
         let alice = join(&mut line, &Account::new("alice"), false, 100);
         run(&mut line, &alice[..FEW]);
         assert_eq!(started(&alice), 2 * FEW);
@@ -314,7 +347,7 @@ mod tests {
         let alice = join(&mut line, &account, false, 2);
         run(&mut line, &alice[..1]);
         assert!(!line.claim_room(&alice[1].0));
-        let (bob, _signal) = line.join(&Account::new("bob"), false, 10);
+        let (bob, _signal) = line.join(&Account::new("bob"), false, size(10));
         assert!(line.claim_room(&bob));
         alice.iter().for_each(|place| line.advance(&place.0, None));
         let later = join(&mut line, &account, false, 1);
@@ -342,7 +375,7 @@ mod tests {
         let resting = |line: &Line| spare.iter().filter(|place| line.must_rest(&place.0)).count();
         assert!(resting(&line) == 0 && !line.claim_room(&spare[0].0));
 
-        let (urgent, _signal) = line.join(&account, false, 10);
+        let (urgent, _signal) = line.join(&account, false, size(10));
         let later = join(&mut line, &account, true, 1);
         assert!(line.claim_room(&urgent));
         assert_eq!(signals(&spare), [Go, Go, Go, GiveWay]);

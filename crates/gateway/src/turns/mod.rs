@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::capacity::Capacity;
+pub use self::line::Size;
 use self::line::{Line, Signal, Stage, Ticket};
 use crate::error::ApiError;
 use crate::keys::Account;
@@ -36,11 +37,11 @@ impl Turns {
         turns
     }
 
-    /// For a session whose prompt has so many `tokens`, in a swarm that now has this `capacity`.
-    pub fn join(&self, account: Arc<Account>, is_spare: bool, tokens: usize, capacity: Capacity) -> Turn {
+    /// For a session of this `size`, in a swarm that now has this `capacity`.
+    pub fn join(&self, account: Arc<Account>, is_spare: bool, size: Size, capacity: Capacity) -> Turn {
         let mut line = self.line();
         line.capacity = capacity;
-        let (ticket, signal) = line.join(&account, is_spare, tokens);
+        let (ticket, signal) = line.join(&account, is_spare, size);
         account.waiting.inc();
         let is_delayed = *signal.borrow() == Signal::Wait;
         let (turns, joined, stage) = (self.clone(), Instant::now(), Stage::Waiting);
@@ -122,6 +123,10 @@ impl Turn {
 
     /// The session has been refused as busy. Says whether to start it again, when it is time to.
     pub async fn outlasts_refusal(&mut self, stall_timeout: Duration) -> bool {
+        // It was the line that refused it. No room is owed to a session that the swarm has never seen.
+        if self.stage == Stage::Waiting {
+            return false;
+        }
         let waited = self.joined.elapsed();
         let goes_on = if waited < LATEST_REFUSAL {
             (self.stage, self.has_chain) = (Stage::Owed, false);

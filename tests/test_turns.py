@@ -1,0 +1,52 @@
+"""No key's waiting keeps another from room that is free."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import openai
+import pytest
+from harness import until
+from relay_chain import Client, usage
+from test_keys import BOTH, ask, keys  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def gateway(swarm, keys):
+    """An answer of 1,000 tokens takes half of the KV cache, and minutes."""
+    keys.write_text(BOTH + "max_sessions = 1\n[carol]\nkey = 'c'")
+    swarm.serve("0..8", "--step-ms 20 --cache-positions 2048")
+    return swarm.gateway(f"--keys-file {keys} --draft none")
+
+
+def of_bob(gateway):
+    return usage(Client(gateway.url, "a"))["bob"]
+
+
+def test_a_request_that_the_line_refuses_bars_nobody(gateway):
+    with ask(gateway, "b", max_tokens=1000, stream=True):
+        began = time.monotonic()
+        with pytest.raises(openai.RateLimitError):
+            ask(gateway, "b")
+        assert time.monotonic() - began < 20
+        until(lambda: (of_bob(gateway).open_sessions, of_bob(gateway).waiting_sessions) == (1, 0))
+        assert ask(gateway, "a").usage.completion_tokens == 5
+
+
+def test_a_large_request_that_is_owed_room_keeps_no_small_one_out(gateway):
+    with ThreadPoolExecutor() as pool, ask(gateway, "a", max_tokens=1000, stream=True):
+        try:
+            large = pool.submit(ask, gateway, "b", max_tokens=1500)
+            until(lambda: of_bob(gateway).open_sessions)
+            # It is refused within a round trip.
+            time.sleep(2)
+            assert ask(gateway, "c").usage.completion_tokens == 5 and not large.done() and of_bob(gateway).sessions == 0
+        finally:
+            gateway.kill()
+
+
+def test_a_key_s_spare_sessions_make_way_within_its_limit(gateway):
+    spare = ask(gateway, "b", max_tokens=200, stream=True, extra_headers={"Relay-Priority": "spare"})
+    with ask(gateway, "b", max_tokens=200, stream=True), pytest.raises(openai.APIError, match="spare room"):
+        list(spare)
