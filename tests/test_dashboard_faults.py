@@ -127,3 +127,10 @@ def test_an_answer_keeps_its_lines(actor, page):
     page.route("**/v1/chat/completions", lambda call: call.fulfill(body=chunk(text, "stop") + "data: [DONE]\n\n"))
     type_in(open_chat(page, actor.url), "one")
     assert all(part in page.inner_text(".answer") for part in text.split("\n\n"))
+
+
+def test_an_answer_that_is_cut_short_replaces_no_whole_one(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    page.get_by_label("Tokens").fill("1")
+    say(page, button(page, "Regenerate").click)
+    assert kept(page) == [["one"], ["one"]]

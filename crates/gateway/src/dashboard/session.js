@@ -38,7 +38,6 @@ export class Run {
         if (message.event) this.onNotice(message);
         else this.onChunk(message);
       }
-      this.isWhole = true;
     } catch (error) {
       if (signal.aborted) this.tell("Stopped");
       else this.tell(`Failed: ${error.message}`, "bad");
@@ -89,6 +88,7 @@ export class Run {
     this.frame ??= requestAnimationFrame(() => this.showPace());
     if (this.sabotages && this.tokens >= KILL_AT_TOKEN) this.sabotage();
     if (choice.finish_reason) this.turn.message.note = choice.finish_reason === "length" && this.model.chats ? NOTES.limited : "";
+    this.isWhole ||= choice.finish_reason === "stop";
     // The last tokens may have yet to be drawn.
     if (choice.finish_reason) this.turn.drawing.then(() => this.tell(`Done: seed ${seed}, digest ${digest}`, "good"));
   }
