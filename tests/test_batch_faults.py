@@ -174,3 +174,17 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
 
     server.url = "http://gateway.invalid"
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
+
+
+FAILING_SYNC = """
+#include <errno.h>
+#include <unistd.h>
+int fdatasync(int file) { return lseek(file, 0, SEEK_CUR) > 0 ? (errno = EIO, -1) : 0; }
+"""
+
+
+def test_answers_whose_sync_has_failed_are_not_left_for_the_next_batch(gateway, start, tmp_path, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "sync.so"], input=FAILING_SYNC, text=True, check=True)
+    monkeypatch.setitem(ENVIRONMENT, "LD_PRELOAD", str(tmp_path / "sync.so"))
+    write_requests(tmp_path, 2, 1, 1)
+    assert end(start(gateway))[0] == 1 and (tmp_path / "out").read_bytes() == b""

@@ -62,7 +62,7 @@ def test_the_python_client_keeps_thoughts_out_of_an_answer(actor):
 
 def test_the_python_client_refuses_to_score_endings_that_follow_no_token(gateway):
     with pytest.raises(RelayError, match="`prompt`"):
-        Client(gateway.url).score_endings([], ["abc"])
+        Client(gateway.url).score_endings("", ["abc"])
 
 
 def test_the_python_client_uses_the_tokenizer_and_the_sizes_of_the_model_that_is_named(actor, swarm):

@@ -63,6 +63,9 @@ impl SwarmKey {
     }
 
     fn parse(text: &str) -> Option<SwarmKey> {
+        let lines =
+            text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+        let text = Vec::from_iter(lines).join("\n");
         // libp2p's parser panics on anything but ASCII.
         let key: PreSharedKey = text.is_ascii().then(|| text.parse().ok())??;
         let check = text.lines().find_map(|line| line.strip_prefix(CHECK));

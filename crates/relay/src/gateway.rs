@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
+use clap::builder::{PathBufValueParser, StringValueParser, TypedValueParser};
 use futures::future::join_all;
 use relay_gateway::{Gateway, KeysFile, Options, listen};
 use relay_net::{Identity, NodeOptions, Peer, PeerOptions};
@@ -42,6 +42,11 @@ pub struct Args {
     http: Http,
 }
 
+/// A header loses the spaces around its value, so a key that had any could never be sent.
+fn api_key(text: &str) -> Result<String, &'static str> {
+    Some(text.trim().to_owned()).filter(|key| !key.is_empty()).ok_or("a key cannot be empty")
+}
+
 /// The flags of a gateway, here and under `up`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Gateway")]
@@ -51,7 +56,7 @@ pub struct Http {
     http: Option<SocketAddr>,
     /// Answer only callers who send this key. May repeat; different keys never share KV cache. It is safer in the variable, which other users cannot read
     #[arg(long, env = "RELAY_API_KEY", value_name = "KEY", hide_env_values = true, value_delimiter = ',')]
-    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    #[arg(value_parser = api_key)]
     api_key: Vec<String>,
     /// Take keys from this TOML file too, and follow its changes. Each user has a table [NAME] with a `key`, and perhaps `max_sessions`
     #[arg(long, env = "RELAY_KEYS_FILE", value_name = "FILE")]
@@ -59,12 +64,15 @@ pub struct Http {
     keys_file: Option<KeysFile>,
     /// Let this web site's pages use the API, such as https://chat.example, or * for all. May repeat
     #[arg(long, env = "RELAY_CORS_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    #[arg(value_parser = StringValueParser::new().map(|text| text.trim().to_owned()))]
     cors_origin: Vec<String>,
     /// Answer under this host name, and under no other but localhost; * allows all. May repeat
     #[arg(long, env = "RELAY_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = StringValueParser::new().map(|text| text.trim().to_owned()))]
     allow_host: Vec<String>,
     /// Serve the swarm's model to requests that ask for this one, or * for any. May repeat
     #[arg(long, env = "RELAY_MODEL_ALIAS", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = StringValueParser::new().map(|text| text.trim().to_owned()))]
     model_alias: Vec<String>,
     /// Refuse sessions beyond this many at once
     #[arg(long, env = "RELAY_MAX_SESSIONS", value_name = "N", default_value_t = Options::default().max_sessions)]

@@ -12,6 +12,7 @@ use crate::failure::BadInput;
 use crate::flags::Generation;
 use crate::output::Output;
 use crate::swarm::SwarmFlags;
+use crate::text_files::BYTE_ORDER_MARK;
 use crate::transcript::{Show, Transcript};
 use crate::watch::Watch;
 
@@ -85,5 +86,6 @@ pub async fn run(
 fn read_stdin() -> Result<String, BadInput> {
     let text = io::read_to_string(io::stdin());
     let text = text.map_err(|error| BadInput(format!("cannot read a prompt from stdin: {error}")))?;
-    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text).to_owned())
+    let text = text.trim_start_matches(BYTE_ORDER_MARK);
+    Ok(text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text).to_owned())
 }

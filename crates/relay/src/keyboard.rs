@@ -15,6 +15,7 @@ use rustyline::{Context, Editor, Helper};
 
 use crate::failure::BadInput;
 use crate::flags;
+use crate::text_files::BYTE_ORDER_MARK;
 
 pub struct Keyboard {
     editor: Editor<Typed, DefaultHistory>,
@@ -47,7 +48,7 @@ impl Keyboard {
                 .editor
                 .readline_with_initial(if self.is_terminal { ">>> " } else { "" }, (&before, &after))
             {
-                Ok(line) => break line,
+                Ok(line) => break line.trim_start_matches(BYTE_ORDER_MARK).into(),
                 Err(ReadlineError::Interrupted) => break String::new(),
                 Err(ReadlineError::Eof) => return Ok(None),
                 Err(ReadlineError::Io(error)) if error.kind() == ErrorKind::InvalidData => {

@@ -28,6 +28,7 @@ mod status;
 mod stderr;
 mod swarm;
 mod system;
+mod text_files;
 mod transcript;
 mod up;
 mod verify_flags;

@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use super::requests::Request;
 use crate::failure::BadInput;
 use crate::output::count;
+use crate::text_files::without_mark;
 
 /// How every line begins.
 const START: &[u8] = br#"{"id":"batch_req_"#;
@@ -164,6 +165,12 @@ impl Held {
 
     /// Appends those of `lines` that are `wanted`, and have no answer here.
     fn add_lacking(&mut self, lines: impl BufRead, wanted: &Ids) -> io::Result<()> {
+        let synced = self.file().metadata()?.len();
+        // After a failed sync the system still shows what the disk lacks, and the next batch would count on that.
+        self.write_lacking(lines, wanted).inspect_err(|_| _ = self.file().set_len(synced))
+    }
+
+    fn write_lacking(&mut self, lines: impl BufRead, wanted: &Ids) -> io::Result<()> {
         let mut file = self.handle.as_file();
         for bytes in lines.split(b'\n') {
             let bytes = [without_mark(&bytes?), b"\n"].concat();
@@ -191,11 +198,6 @@ impl Held {
 
 fn stamp(file: &File) -> io::Result<(u64, Option<SystemTime>)> {
     file.metadata().map(|file| (file.len(), file.modified().ok()))
-}
-
-/// Editors on Windows begin a file with a byte order mark.
-fn without_mark(line: &[u8]) -> &[u8] {
-    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line)
 }
 
 #[cfg(test)]

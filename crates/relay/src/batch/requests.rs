@@ -6,6 +6,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::text_files::without_mark;
+
 /// Those whose answers are JSON.
 const URLS: [&str; 5] =
     ["/v1/chat/completions", "/v1/completions", "/v1/embeddings", "/v1/responses", "/v1/messages"];
@@ -59,7 +61,7 @@ impl Request {
 
 /// Each line of `file` that is not blank.
 pub fn read(file: &[u8]) -> impl Iterator<Item = Result<Request, Failure>> {
-    let lines = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file).split(|&byte| byte == b'\n');
+    let lines = without_mark(file).split(|&byte| byte == b'\n');
     let mut first_lines = HashMap::new();
     lines.zip(1..).filter(|(bytes, _)| !bytes.trim_ascii().is_empty()).map(move |(bytes, line)| {
         let request = parse(bytes, line).map_err(|message| Failure {

@@ -60,11 +60,12 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let reader = thread::spawn(move || {
         for (number, line) in (1..).zip(io::stdin().lock().split(b'\n')) {
             let line = line?;
+            let line = crate::text_files::without_mark(&line);
             if line.trim_ascii().is_empty() {
                 continue;
             }
             let place = move || format!("line {number}");
-            let question = Question::parse(&line, &model, &grammars).with_context(place)?;
+            let question = Question::parse(line, &model, &grammars).with_context(place)?;
             let (reply, answer) = mpsc::channel();
             if queue.send(answer).is_err() {
                 break;

@@ -62,7 +62,7 @@ impl FromStr for WayIn {
         if Invitation::is_meant_by(text) {
             Ok(WayIn::Invitation(text.into()))
         } else {
-            text.parse().map(WayIn::Address)
+            text.trim().parse().map(WayIn::Address)
         }
     }
 }
