@@ -18,17 +18,19 @@ use crate::compute::Compute;
 use crate::wire::{Opened, Opener};
 use crate::{FetchEvent, Identity, NodeOptions, Peer, PeerOptions, Timer, transport};
 
-fn whole_model(dir: &Path) -> Arc<Model> {
+pub(super) fn whole_model(dir: &Path) -> Arc<Model> {
     export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir).unwrap();
     Arc::new(Model::open(&ModelSpec::Path(dir.into())).unwrap())
 }
 
-async fn giver(model: Arc<Model>) -> Peer {
+pub(super) async fn giver(model: Arc<Model>) -> Peer {
     Peer::start(PeerOptions::new(NodeOptions::new(model, Vec::new()), Holding::Any(0))).await.unwrap()
 }
 
 /// A node that does nothing but `answer` each stream on which it is asked for weights.
-async fn fake_giver<Answering>(answer: impl Fn(Stream) -> Answering + Send + 'static) -> JoinAddress
+pub(super) async fn fake_giver<Answering>(
+    answer: impl Fn(Stream) -> Answering + Send + 'static,
+) -> JoinAddress
 where
     Answering: Future<Output = io::Result<()>> + Send,
 {
@@ -51,6 +53,9 @@ fn true_answer(model: &Model, ask: &[u8]) -> Vec<u8> {
     match postcard::from_bytes(ask).unwrap() {
         Ask::Manifest => checkpoint.manifest_bytes().to_vec(),
         Ask::Chunk(chunk) => checkpoint.read_chunk(chunk).unwrap(),
+        Ask::Proof { chunk, key } => {
+            relay_model::proof_of(&checkpoint.read_chunk(chunk).unwrap(), &key).into()
+        }
     }
 }
 
@@ -175,6 +180,22 @@ async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
     assert_eq!(checkpoint.lacking(Part::Block(1)), []);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_span_is_not_fetched_until_the_disk_has_synced_it() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (copy, giver) = (empty_copy(&whole, disk.path()), giver(whole).await);
+    let fetcher = Fetcher::new(&NodeOptions::new(copy, vec![giver.address().clone()]), None).unwrap();
+    fetcher.clone().fetch_span(Span::new(0, 1)).await.unwrap();
+
+    // It takes every write, and refuses to sync.
+    let store = std::fs::read_dir(disk.path()).unwrap().next().unwrap().unwrap().path();
+    std::os::unix::fs::symlink("/dev/null", store.join("block-1")).unwrap();
+    let refused = fetcher.fetch_span(Span::new(1, 2)).await;
+    assert!(matches!(refused, Err(NetError::Model(ModelError::Write { .. }))));
+}
+
 /// More of them than are asked at first.
 #[tokio::test]
 async fn sources_that_drip_do_not_hold_up_a_fetch() {
@@ -224,7 +245,7 @@ async fn fetch_past_drippers(drippers: usize) {
 }
 
 /// The model that `whole` is, with none of its weights yet.
-fn empty_copy(whole: &Model, disk: &Path) -> Arc<Model> {
+pub(super) fn empty_copy(whole: &Model, disk: &Path) -> Arc<Model> {
     let checkpoint = whole.checkpoint().unwrap();
     let manifest = checkpoint.manifest_bytes().into();
     Arc::new(Checkpoint::fetched(&whole.info().name, checkpoint.hash(), manifest, disk).unwrap().into())
