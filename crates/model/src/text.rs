@@ -78,7 +78,8 @@ impl TextSettings {
 pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Option<String> {
     let (Some(usual), Some(for_tools)) = (&usual, &for_tools) else { return usual.or(for_tools) };
     // Jinja drops one line break at a template's end, and one after each of these tags.
-    let [usual, for_tools] = [usual, for_tools].map(|source| source.strip_suffix('\n').unwrap_or(source));
+    let [usual, for_tools] = [usual, for_tools]
+        .map(|source| source.strip_suffix("\r\n").or(source.strip_suffix(['\n', '\r'])).unwrap_or(source));
     Some(format!("{{% if tools %}}\n{for_tools}{{%+ else %}}\n{usual}{{%+ endif %}}"))
 }
 

@@ -2,13 +2,10 @@
 //! the stack, nor memory, nor what one comparison costs.
 
 use super::json::Json;
-use super::lists;
+use super::{lists, python};
 use crate::sandbox::Service;
-use minijinja::value::{Kwargs, Object, ObjectRepr, Serde, Value, ValueKind};
 use minijinja::{Environment, Error, ErrorKind, syntax::SyntaxConfig};
 use serde::{Deserialize, Serialize};
-use std::fmt;
-use std::sync::Arc;
 use time::{OffsetDateTime, format_description::parse_strftime_borrowed};
 
 /// Twice the text that a request and the stored responses that it names can have together.
@@ -61,8 +58,7 @@ fn render(
     let mut jinja = Environment::new();
     jinja.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
     jinja.set_fuel(Some(fuel));
-    jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-    jinja.add_filter("tojson", tojson);
+    python::imitate(&mut jinja);
     jinja.add_function("namespace", lists::namespace);
     jinja.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
     jinja.add_function("strftime_now", move |format: &str| strftime(unix_seconds, format));
@@ -73,7 +69,9 @@ fn render(
     if parses_arguments {
         parse_at(&mut variables, &["messages", "tool_calls", "function", "arguments"]);
     }
-    jinja.render_str(&without_generation_tags(&source), to_value(variables))
+    // Python's Jinja does this to a template that was saved on Windows.
+    let source = source.replace("\r\n", "\n").replace('\r', "\n");
+    jinja.render_str(&without_generation_tags(&source), python::to_value(variables))
 }
 
 /// Reads the text at the end of `path` as JSON. The path leads through each item of a list.
@@ -89,47 +87,6 @@ fn parse_at(json: &mut Json, path: &[&str]) {
             fields.get_mut(*next).into_iter().for_each(|field| parse_at(field, rest));
         }
         _ => {}
-    }
-}
-
-/// What Jinja has no value for, such as a number of 50 digits. It is written as it was given.
-#[derive(Debug)]
-struct Verbatim(Json);
-
-impl Object for Verbatim {
-    fn repr(self: &Arc<Self>) -> ObjectRepr {
-        ObjectRepr::Plain
-    }
-
-    fn render(self: &Arc<Self>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0.spaced())
-    }
-}
-
-fn to_value(json: Json) -> Value {
-    match json {
-        Json::Plain(plain) => Serde(plain).into(),
-        Json::List(items) => items.into_iter().map(to_value).collect(),
-        Json::Object(fields) => Value::from_pairs(fields.into_iter().map(|(key, it)| (key, to_value(it)))),
-        Json::Verbatim(ref text) => match text.get().parse::<i128>() {
-            Ok(integer) => integer.into(),
-            Err(_) => Value::from_object(Verbatim(json)),
-        },
-    }
-}
-
-fn to_json(value: &Value) -> Result<Json, Error> {
-    if let Some(Verbatim(json)) = value.downcast_object_ref() {
-        return Ok(json.clone());
-    }
-    let field = |key: Value| Ok((key.to_string(), to_json(&value.get_item(&key)?)?));
-    match value.kind() {
-        ValueKind::Map => value.try_iter()?.map(field).collect::<Result<_, Error>>().map(Json::Object),
-        ValueKind::Seq | ValueKind::Iterable => {
-            value.try_iter()?.map(|item| to_json(&item)).collect::<Result<_, _>>().map(Json::List)
-        }
-        _ if value.is_integer() => Json::parse(&value.to_string()).ok_or_else(|| invalid("it is no number")),
-        _ => serde_json::to_value(value).map(Json::Plain).map_err(invalid),
     }
 }
 
@@ -149,18 +106,6 @@ fn strftime(unix_seconds: u64, format: &str) -> Result<String, Error> {
     date.format(&parse_strftime_borrowed(format).map_err(invalid)?).map_err(invalid)
 }
 
-/// Python's `json.dumps`, which models were trained on. Jinja's own filter escapes HTML, and omits spaces.
-fn tojson(value: Value, options: Kwargs) -> Result<String, Error> {
-    let json = to_json(&value)?;
-    let is_compact =
-        options.get::<Option<Vec<String>>>("separators")?.is_some_and(|given| given == [",", ":"]);
-    Ok(match options.get::<Option<u8>>("indent")? {
-        Some(indent) => json.indented(indent.into()),
-        None if is_compact => json.compact(),
-        None => json.spaced(),
-    })
-}
-
-fn invalid(reason: impl ToString) -> Error {
+pub fn invalid(reason: impl ToString) -> Error {
     Error::new(ErrorKind::InvalidOperation, reason.to_string())
 }

@@ -4,7 +4,7 @@
 use crate::Decimal;
 use indexmap::IndexMap;
 use serde::Serialize;
-use serde_json::ser::{CompactFormatter, Formatter, PrettyFormatter};
+use serde_json::ser::{CompactFormatter, Formatter};
 use serde_json::value::RawValue;
 use serde_json::{Map, Serializer, Value};
 use std::borrow::Cow;
@@ -54,10 +54,6 @@ impl Json {
 
     pub fn compact(&self) -> String {
         self.write(CompactFormatter)
-    }
-
-    pub fn indented(&self, spaces: usize) -> String {
-        self.write(PrettyFormatter::with_indent(&vec![b' '; spaces]))
     }
 
     fn write(&self, formatter: impl Formatter) -> String {

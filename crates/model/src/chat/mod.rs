@@ -11,6 +11,7 @@ mod message;
 pub(crate) mod parameter;
 mod prefix;
 mod probe;
+mod python;
 mod reader;
 mod template;
 mod thought_budget;
@@ -175,9 +176,6 @@ fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
 /// `messages` and `tools`, in the shapes that transformers gives a template.
 fn template_variables(messages: &[ChatMessage], tools: &[Tool], shape: CallShape) -> Map<String, Value> {
     let messages: Value = messages.iter().map(|message| message.to_json(shape)).collect();
-    let mut variables = Map::from_iter([("messages".to_owned(), messages)]);
-    if !tools.is_empty() {
-        variables.insert("tools".into(), tools.iter().map(Tool::to_json).collect());
-    }
-    variables
+    let tools = (!tools.is_empty()).then(|| Value::from_iter(tools.iter().map(Tool::to_json)));
+    Map::from_iter([("messages".into(), messages), ("tools".into(), tools.into())])
 }

@@ -80,6 +80,7 @@ impl ChatTemplate {
     ) -> Result<String, InputError> {
         variables.insert("bos_token".into(), self.bos_token.as_str().into());
         variables.insert("eos_token".into(), self.eos_token.as_str().into());
+        variables.entry("documents").or_insert(Value::Null);
         let messages = variables.get("messages").and_then(Value::as_array).map_or(0, Vec::len);
         let messages = messages.min(MOST_MESSAGES_COUNTED as usize) as u32;
         let (pairs, variables) = (messages * messages, Value::Object(variables).to_string());

@@ -1,0 +1,142 @@
+"""A chat's prompt is the one that transformers makes, token for token.
+
+The templates here are made up, each with the habits of a family. To try published ones as well, put their `.jinja` files
+into a folder, and name it in CHAT_TEMPLATES.
+"""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+from harness import run
+from talker import CONTROL_TOKENS, write_talker
+from transformers import PreTrainedTokenizerFast
+
+TEMPLATE = """\
+{{ bos_token }}
+{%- if tools is not none %}tools: {{ tools | tojson }}
+{% endif %}
+{% if documents is not none %}documents: {{ documents }}
+{% endif %}
+{% for m in messages %}
+[{{ m.role }}]{{ (OPENING) if m.role == 'assistant' }}{{ m.content | FILTER }}
+{%- for call in m.tool_calls %}<|call|>{{ call.function | tojson }};{% endfor %}<|end|>
+{% endfor %}
+{% if add_generation_prompt %}[assistant]{{ PROMPT }}{% endif %}
+"""
+
+
+def family(opening="''", prompt="''", filter="string"):
+    """A template that writes `opening` before an answer's text, and ends its generation prompt with `prompt`."""
+    return TEMPLATE.replace("OPENING", opening).replace("PROMPT", prompt).replace("FILTER", filter)
+
+
+QWEN = r"'\n<think>\n' ~ m.reasoning_content ~ '\n</think>\n\n' if loop.last else '\n'"
+FAMILIES = {
+    "llama": family(r"'\n\n'", r"'\n\n'", "trim"),
+    "mistral": family("' '"),
+    "qwen3": family(QWEN, r"'\n'"),
+    "qwen3.5": family(QWEN, r"'\n<think>\n'", "trim"),
+    "glm-4.5": family(r"'\n<think>' ~ m.reasoning_content ~ '</think>\n'", filter="trim"),
+    "glm-4.7": family("('<think>' ~ m.reasoning_content if m.reasoning_content) ~ '</think>'", "'<think>'"),
+}
+if folder := os.environ.get("CHAT_TEMPLATES"):
+    FAMILIES |= {path.name: path.read_text() for path in sorted(Path(folder).glob("*.jinja"))}
+TURN_ENDS = "<|im_end|> <|eot_id|> <|eom_id|> <end_of_turn> <｜end▁of▁sentence｜> <|observation|> <|user|> <|return|> [e~["
+
+CITY = {"type": "object", "properties": {"city": {"type": "string", "description": "Its name"}}, "required": ["city"]}
+STEP = {"type": "object", "properties": {"step": {"type": "number", "description": "In hours", "default": 1e-05}}}
+TOOLS = [
+    {"type": "function", "function": {"name": name, "description": "Looks it up", "parameters": schema}}
+    for name, schema in [("weather", CITY), ("tide", STEP)]
+]
+
+
+def said(role, content, **more):
+    return {"role": role, "content": content, **more}
+
+
+def call(id, name="weather", **arguments):
+    return {"id": id, "type": "function", "function": {"name": name, "arguments": arguments}}
+
+
+def calling(*calls):
+    return said("assistant", "", tool_calls=list(calls))
+
+
+def result(id, content, **more):
+    return said("tool", content, tool_call_id=id, **more)
+
+
+ASK = said("user", " Rain in Tromsø? ")
+CHATS = {
+    "a question": {"messages": [ASK]},
+    "a follow-up": {"messages": [said("system", "Be brief."), ASK, said("assistant", "Yes.", reasoning_content="Hm"), ASK]},
+    "tools": {"messages": [ASK], "tools": TOOLS},
+    "a result": {"messages": [ASK, calling(call("call00001", "tide", step=2.5e-07)), result("call00001", "Low", name="tide")], "tools": TOOLS},
+}
+
+
+def write_model(folder, template):
+    ends = [end for end in TURN_ENDS.split() if end in template]
+    return write_talker(folder / "model", template, dict(enumerate(ends, 248 - len(ends))) | CONTROL_TOKENS)
+
+
+def ours(model, chats):
+    lines = "".join(json.dumps({**chat, "max_tokens": 0}) + "\n" for chat in chats)
+    return [json.loads(line)["prompt"] for line in run("reference", "--model", model, input=lines.encode()).stdout.splitlines()]
+
+
+def theirs(model, messages, **options):
+    tokenizer, is_continued = PreTrainedTokenizerFast.from_pretrained(model), "continue_final_message" in options
+    return tokenizer.apply_chat_template(messages, add_generation_prompt=not is_continued, return_dict=False, **options)
+
+
+def spell(tokens):
+    return "".join(CONTROL_TOKENS.get(token, chr(token)) for token in tokens)
+
+
+def assert_same(model, chats):
+    expected = {name: spell(theirs(model, **chat)) for name, chat in chats.items()}
+    assert dict(zip(chats, map(spell, ours(model, chats.values())))) == expected
+
+
+@pytest.mark.parametrize("name", FAMILIES)
+def test_a_chat_has_the_prompt_of_transformers_with_tools_and_without(tmp_path, name):
+    assert_same(write_model(tmp_path, FAMILIES[name]), CHATS)
+
+
+def test_a_template_that_counts_the_tools_whenever_they_are_defined_takes_a_chat_with_none(tmp_path):
+    model = write_model(tmp_path, "{{ 'tools' if tools is defined and tools | length > 0 }}{{ messages[0].content }}")
+    assert ours(model, [{"messages": [said("user", "a")]}]) == [[ord("a")]]
+
+
+@pytest.mark.parametrize("end", ["\r\n", "\r"])
+@pytest.mark.parametrize("names", [["chat_template"], ["chat_template", "additional_chat_templates/tool_use"]])
+def test_a_template_may_have_any_line_ends(tmp_path, end, names):
+    model = write_model(tmp_path, "")
+    (model / "additional_chat_templates").mkdir()
+    for name in names:
+        (model / f"{name}.jinja").write_text(family() + name + "\n", newline=end)
+    assert_same(model, CHATS | {"a message keeps its own": {"messages": [said("user", "a\r\nb")]}})
+
+
+EXPRESSIONS = [
+    *(f"x | tojson({options})" for options in [
+        "", "true", "sort_keys=true", "ensure_ascii=true", "separators=(',', ': ')", "separators=[';', '=']", "indent=0", "indent=2",
+        "indent='\t'", "indent=1, separators=(', ', ':'), sort_keys=true", "false, 2", "indent=none",
+    ]),
+    "{1: 2, none: 3, false: 4} | tojson",
+    "x", "x | string", "x.b[0]", "x.b[1] | string", "x.b[0] | trim", "x.b | join(' ')", "0.00001", "(0.00001,)",
+    *(f"{value} is {test}" for value in ["none", "'a'", "x", "x.b", "1", "missing"] for test in ["iterable", "sequence"]),
+    "blank | trim", "blank.strip()", "blank.lstrip()", "blank.rstrip()", "'xax' | trim('x')", "'xax'.strip('x')",
+]
+
+
+def test_expressions_are_computed_as_in_python(tmp_path):
+    model = write_model(tmp_path, "{{ messages[0].content }}" + "".join(f"{{{{ ({it}) if n == {n} }}}}" for n, it in enumerate(EXPRESSIONS)))
+    values = {"x": {"b": [1e-05, 1e16, 0.5, 2], "é": "<é's> \"🐟\"\x7f\n", "a": {"z": [], "y": {}, "x": [None, True]}}, "blank": "\x1c a \x1f"}
+    chats = [{"messages": [ASK], "chat_template_kwargs": {**values, "n": n}} for n in range(len(EXPRESSIONS))]
+    expected = {it: spell(theirs(model, [ASK], **values, n=n)) for n, it in enumerate(EXPRESSIONS)}
+    assert dict(zip(EXPRESSIONS, map(spell, ours(model, chats)))) == expected
