@@ -4,6 +4,7 @@ The templates here are made up, each with the habits of a family. To try publish
 into a folder, and name it in CHAT_TEMPLATES.
 """
 
+import itertools
 import json
 import os
 from pathlib import Path
@@ -140,3 +141,25 @@ def test_expressions_are_computed_as_in_python(tmp_path):
     chats = [{"messages": [ASK], "chat_template_kwargs": {**values, "n": n}} for n in range(len(EXPRESSIONS))]
     expected = {it: spell(theirs(model, [ASK], **values, n=n)) for n, it in enumerate(EXPRESSIONS)}
     assert dict(zip(EXPRESSIONS, map(spell, ours(model, chats)))) == expected
+
+
+def test_results_are_shown_in_the_order_of_their_calls(tmp_path):
+    model = write_model(tmp_path, family())
+    calls = lambda a, b, c: [ASK, calling(call(a, city="Oslo"), call(b, city="Rome"), call(c, "tide"))]
+    oslo, rome, tide = result("a", "3"), result("b", "31"), result("c", "Low")
+    named = [said("tool", text, tool_name=name) for name, text in [("tide", "Low"), ("weather", "3"), ("weather", "31")]]
+    turns = [
+        *([*calls(*"abc"), *results] for results in itertools.permutations([oslo, rome, tide])),
+        [*calls(*"abc"), tide, said("tool", "31"), oslo],
+        [*calls(*"aac"), tide, oslo, result("a", "31")],
+        [*calls("", "", ""), *named],
+    ]
+    # The second turn uses the same ids again.
+    assert ours(model, [{"messages": turn * 2} for turn in turns]) == [theirs(model, turns[0] * 2)] * len(turns)
+
+
+def test_a_result_that_would_pass_for_another_call_s_names_its_own(tmp_path):
+    opening, oslo, rome = [ASK, calling(call("a", city="Oslo"), call("b", city="Rome"))], result("a", "3"), result("b", "31")
+    endings = [[rome], [oslo, calling(call("c", "tide")), rome], [result("b", "Wait"), rome, oslo]]
+    for prompt in ours(write_model(tmp_path, family()), [{"messages": opening + ending} for ending in endings]):
+        assert '[tool][result of weather({"city": "Rome"})]\n31' in spell(prompt) and spell(prompt).count("[result of") == 1

@@ -387,12 +387,12 @@ mod tests {
     }
 
     #[test]
-    fn a_template_that_shows_everything_gets_the_conversation_as_it_was_given() {
+    fn a_template_that_shows_everything_gets_the_conversation_with_its_results_in_order() {
         let source = TOOLS.to_owned() + &turns("", &format!("{{{{ m.content }}}}{CALLS}"));
         let text = prompt(&source, agent()).unwrap();
         assert!(text.starts_with("(shell)[system]First rule.<end>[system]Second rule.<end>"), "{text}");
         assert!(
-            text.contains("</c><end>[tool]Result b.<end>[tool]Result a.<end>[system]Late rule."),
+            text.contains("</c><end>[tool]Result a.<end>[tool]Result b.<end>[system]Late rule."),
             "{text}"
         );
     }

@@ -13,6 +13,7 @@ mod prefix;
 mod probe;
 mod python;
 mod reader;
+mod results;
 mod template;
 mod thought_budget;
 mod thoughts;
@@ -28,9 +29,10 @@ pub(crate) use jinja::Jinja;
 pub(crate) use json::{Json, take_written};
 pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
-use message::{CallShape, ID_STEM, LONGEST_NAME};
+use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
+use results::number_calls;
 pub use template::ChatTemplate;
 pub use thought_budget::ThoughtBudget;
 pub(crate) use thoughts::{Start, ThoughtFormat};
@@ -153,24 +155,6 @@ impl Chat {
         (has_tools && thoughts != ThoughtFormat::Harmony)
             .then(|| probe::call_format(template).unwrap_or_else(|| probe::taught_format(template)))
     }
-}
-
-/// Gives the calls the ids `call00001`, `call00002` and so on, and each result the name of its tool. The prompt then
-/// does not depend on the random ids that a server gave out, and Mistral's templates demand ids of nine letters.
-fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
-    let mut messages = messages.to_vec();
-    let (mut count, mut calls_by_old_id) = (0, std::collections::HashMap::new());
-    for message in &mut messages {
-        for call in &mut message.tool_calls {
-            count += 1;
-            let old_id = std::mem::replace(&mut call.id, format!("{ID_STEM}{count:05}"));
-            calls_by_old_id.insert(old_id, (call.id.clone(), call.name.clone()));
-        }
-        if let Some((id, name)) = message.tool_call_id.as_ref().and_then(|id| calls_by_old_id.get(id)) {
-            (message.tool_call_id, message.name) = (Some(id.clone()), Some(name.clone()));
-        }
-    }
-    messages
 }
 
 /// `messages` and `tools`, in the shapes that transformers gives a template.
