@@ -163,3 +163,23 @@ def test_a_result_that_would_pass_for_another_call_s_names_its_own(tmp_path):
     endings = [[rome], [oslo, calling(call("c", "tide")), rome], [result("b", "Wait"), rome, oslo]]
     for prompt in ours(write_model(tmp_path, family()), [{"messages": opening + ending} for ending in endings]):
         assert '[tool][result of weather({"city": "Rome"})]\n31' in spell(prompt) and spell(prompt).count("[result of") == 1
+
+
+def begun(chat, content, **more):
+    return {**chat, "messages": [*chat["messages"], said("assistant", content, **more)], "continue_final_message": True}
+
+
+@pytest.mark.parametrize("name", FAMILIES)
+def test_a_prefill_has_the_prompt_of_transformers(tmp_path, name):
+    prefills = [{"content": text} for text in ["The", " The ", "{\n", ""]] + [{"content": "The", "reasoning_content": "Hm"}]
+    chats = {f"{kind}, {prefill}": begun(CHATS[kind], **prefill) for kind in ["a question", "tools", "a result"] for prefill in prefills}
+    assert_same(write_model(tmp_path, FAMILIES[name]), chats)
+
+
+def test_a_prefill_loses_nothing_that_its_template_would_drop(tmp_path):
+    turn = "{{ messages[0].content if loop.last and m.role == 'user' }}[{{ m.role }}]{{ m.content.split('</think>')[-1] }}"
+    model = write_model(tmp_path, "{% for m in messages if m.role != 'system' %}" + turn + "{% endfor %}")
+    chat = {"messages": [said("system", "Be brief."), ASK]}
+    plain, pensive = map(spell, ours(model, [begun(chat, "The"), begun(chat, "<think>Hm</think>The")]))
+    assert "Be brief." in plain and plain.endswith("[assistant]The")
+    assert "Be brief." in pensive and pensive.endswith("<think>Hm</think>\n\nThe")

@@ -58,8 +58,8 @@ pub(super) struct Renderer<'a> {
 }
 
 impl Renderer<'_> {
-    /// The text of `messages` and the chat's tools, up to the assistant's next turn.
-    pub fn render(&self, messages: &[ChatMessage]) -> Result<String, InputError> {
+    /// The text of `messages` and the chat's tools, and the generation prompt if it `opens_turn`.
+    pub fn render(&self, messages: &[ChatMessage], opens_turn: bool) -> Result<String, InputError> {
         let stem = stem_of_marks(self.chat);
         let (marked, marked_tools, parts) = mark(messages, &self.chat.tools, &stem);
         let support = self.calls.map(|calls| calls.support);
@@ -72,7 +72,7 @@ impl Renderer<'_> {
         let (mut first_refusal, mut has_lost) = (None, false);
         // Each round takes one step of a few that are never taken back.
         loop {
-            let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools) {
+            let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
                 Ok(text) => {
                     let mut lost = unmarked(&text, &parts, &stem);
                     if layout.system == System::AsGiven {
@@ -83,7 +83,7 @@ impl Renderer<'_> {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
                     }
                     let Some(&first) = lost.first() else {
-                        return self.render_as(&layout, messages, &self.chat.tools);
+                        return self.render_as(&layout, messages, &self.chat.tools, opens_turn);
                     };
                     has_lost = true;
                     (leaves_out(first, messages), layout.showing(&lost, messages))
@@ -104,6 +104,7 @@ impl Renderer<'_> {
         layout: &Layout,
         messages: &[ChatMessage],
         mut tools: &[Tool],
+        opens_turn: bool,
     ) -> Result<String, InputError> {
         let is_harmony = self.thoughts == ThoughtFormat::Harmony;
         let (mut messages, mut preambles) = (messages.to_vec(), BTreeMap::new());
@@ -143,7 +144,7 @@ impl Renderer<'_> {
         }
         let mut variables = self.chat.chat_template_kwargs.clone();
         variables.extend(template_variables(&messages, tools, shape));
-        variables.insert("add_generation_prompt".into(), true.into());
+        variables.insert("add_generation_prompt".into(), opens_turn.into());
         let text = self.template.render(variables, shape, self.chat.created)?;
         Ok(match self.calls.filter(|_| !layout.preambles.is_empty()) {
             None => text,

@@ -17,6 +17,7 @@ mod results;
 mod template;
 mod thought_budget;
 mod thoughts;
+mod turn;
 
 use crate::{InputError, Model};
 use serde::Deserialize;
@@ -139,10 +140,9 @@ impl Chat {
             Renderer { chat: self, template, thoughts, calls: calls.as_ref().or(of_harmony.as_ref()) };
         let mut earlier = number_calls(earlier);
         prefix::drop_billing_lines(&mut earlier);
-        let mut text = renderer.render(&earlier)?;
-        let start = match begun {
-            Some(begun) => thoughts.resume(&mut text, begun),
-            None => thoughts.start_after(&text),
+        let (text, start) = match begun {
+            Some(begun) => renderer.resume(&earlier, begun)?,
+            None => renderer.open_turn(&earlier)?,
         };
         Ok((text, AnswerFormat::new(self, thoughts, start, calls)))
     }

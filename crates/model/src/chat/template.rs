@@ -28,7 +28,7 @@ const MOST_IDLE_BYTES: usize = 50_000_000;
 static IDLE: Mutex<Vec<Sandbox<Jinja>>> = Mutex::new(Vec::new());
 
 /// For models without a template: a script whose next line is the assistant's.
-const PLAIN: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}\
+pub(super) const PLAIN: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}\
                      {% if add_generation_prompt %}assistant:{% endif %}";
 
 /// How a model expects a conversation to be written. Each prompt gets its own, since it counts what it has cost.

@@ -107,7 +107,7 @@ impl ThoughtFormat {
     }
 
     /// The thoughts and the answer that a message has begun. Some callers write the tags into its content.
-    fn split(self, message: &ChatMessage) -> (Option<&str>, Option<&str>) {
+    pub fn split(self, message: &ChatMessage) -> (Option<&str>, Option<&str>) {
         if let ThoughtFormat::Tags(tags) = self
             && let Some(rest) = message.content.strip_prefix(tags.open())
         {

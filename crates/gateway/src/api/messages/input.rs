@@ -156,6 +156,8 @@ pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
     if !chat.chat_template_kwargs.contains_key("reasoning_effort") || effort.is_none() {
         order::set_effort(&mut chat, last_effort);
     }
+    // An empty turn begins nothing. Continued, it would have many templates close the thoughts.
+    chat.messages.pop_if(|last| !chat.continue_final_message && *last == ChatMessage::new("assistant", ""));
     chat.continue_final_message |=
         chat.messages.last().is_some_and(|last| last.role == "assistant" && last.tool_calls.is_empty());
 

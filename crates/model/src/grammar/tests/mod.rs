@@ -78,7 +78,9 @@ fn deepseek_v32() -> Family {
 fn gpt_oss() -> Family {
     Family::new(
         "{% for m in messages %}{{ raise_exception('not both') if m.thinking and m.content }}{% if m.thinking %}\
-         <|channel|>analysis<|message|>{{ m.thinking }}<|end|>{% endif %}{{ m.content }}{% endfor %}<|start|>assistant",
+         <|channel|>analysis<|message|>{{ m.thinking }}<|end|>{% endif %}\
+         {{ '<|start|>assistant<|channel|>final<|message|>' if m.role == 'assistant' and m.content }}\
+         {{ m.content }}{% endfor %}<|start|>assistant",
     )
 }
 
@@ -381,7 +383,7 @@ fn thoughts_come_back_in_under_any_of_their_names() {
 fn a_turn_that_the_caller_has_begun_goes_on_in_its_thoughts_or_its_answer() {
     let begun = |field: &str, text| json!({"messages": [{"role": "assistant", field: text}], "continue_final_message": true});
     let (deepseek, gpt, answer) = (deepseek_r1(), gpt_oss(), begun("content", "Well,"));
-    assert_eq!(deepseek.prompt(&answer), "[assistant]<think>\n</think>\n\nWell,");
+    assert_eq!(deepseek.prompt(&answer), "[assistant]Well,");
     assert_eq!(gpt.prompt(&answer), "<|start|>assistant<|channel|>final<|message|>Well,");
     for family in [deepseek, gpt] {
         assert_eq!(family.read(&answer, "\nyes."), said("", "\nyes."));
