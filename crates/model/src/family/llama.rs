@@ -10,8 +10,20 @@ pub const LLAMA: Family =
 pub const MISTRAL: Family = Family {
     hugging_face: &["mistral", "mixtral"],
     gguf: &["llama", "mistral3"],
-    configure: |settings| configure(settings, settings.window()),
+    configure: |settings| configure(settings, settings.window().or_else(|| published_window(settings))),
 };
+
+/// llama.cpp's converter drops the window. Of this family's published models, only Mistral 7B v0.1 and its fine-tunes have one that
+/// is shorter than their context. Later versions have the same shape, and another base for RoPE.
+fn published_window(settings: &Settings<'_>) -> Option<usize> {
+    let shape = ["num_hidden_layers", "hidden_size", "intermediate_size", "num_key_value_heads"];
+    let is_first_mistral = settings.dialect == Dialect::Gguf
+        && settings.optional::<usize>("sliding_window").is_none()
+        && shape.map(|name| settings.optional(name)) == [32, 4096, 14_336, 8].map(Some)
+        && settings.optional("rope.rope_theta").is_none_or(|base: f32| base == 10_000.0)
+        && matches!(settings.router(), Ok(None));
+    is_first_mistral.then_some(4096)
+}
 
 fn configure(settings: &Settings<'_>, window: Option<usize>) -> Result<Config, String> {
     let grouped = settings.grouped()?;

@@ -229,3 +229,23 @@ fn a_note_is_let_in_whatever_its_name() {
     folder("llama-3", json!({"remark": "tuned twice", "use_flash_attn": true})).unwrap();
     assert!(folder("llama-3", json!({"rope_remark": "tuned twice"})).is_ok(), "a note was refused");
 }
+
+#[test]
+fn a_gguf_file_of_the_first_mistral_gets_the_window_that_its_converter_dropped() {
+    let shape = json!({
+        "block_count": 32, "embedding_length": 4096, "feed_forward_length": 14_336, "context_length": 32_768,
+        "attention.head_count": 32, "attention.head_count_kv": 8, "rope.freq_base": 10_000.0,
+    });
+    let window = |changes| gguf("llama", &[shape.clone(), changes]).unwrap().layers[31].attention.window;
+    // These are the defaults of transformers' `MistralConfig`.
+    assert_eq!(window(json!({})), Some(4096));
+    assert_eq!(window(json!({"attention.sliding_window": 512})), Some(512));
+    for other in [
+        json!({"rope.freq_base": 1e6}),
+        json!({"feed_forward_length": 11_008}),
+        json!({"expert_count": 8, "expert_used_count": 2}),
+        json!({"attention.sliding_window": 0}),
+    ] {
+        assert_eq!(window(other), None);
+    }
+}
