@@ -144,6 +144,7 @@ def write_gguf(path, vocabulary):
     writer.add_context_length(1 << 16)
     writer.add_tokenizer_model("gpt2" if vocabulary.pre else "llama")
     writer.add_tokenizer_pre(vocabulary.pre or "default")
+    writer.add_add_bos_token(False)
     writer.add_token_list(vocabulary.tokens)
     writer.add_token_types(vocabulary.kinds)
     writer.add_token_merges(vocabulary.merges)

@@ -134,8 +134,19 @@ impl<'a> Vocabulary<'a> {
     }
 
     fn special(&self, role: &str) -> Option<(usize, &'a str)> {
-        let id = self.metadata[format!("tokenizer.ggml.{role}_token_id")].as_u64()? as usize;
+        let named = self.metadata[format!("tokenizer.ggml.{role}_token_id")].as_u64();
+        let id = named.map(|id| id as usize).or_else(|| self.usual(role))?;
         Some((id, self.tokens.get(id)?.0))
+    }
+
+    /// SentencePiece's own ids, which llama.cpp takes where a file names none. They never make a mark of ordinary text.
+    fn usual(&self, role: &str) -> Option<usize> {
+        let (id, spelling) = match (self.string("model"), role) {
+            ("llama", "bos") => (1, "<s>"),
+            ("llama", "eos") => (2, "</s>"),
+            _ => return None,
+        };
+        self.tokens.get(id).filter(|&&(text, kind)| kind == CONTROL || text == spelling).map(|_| id)
     }
 
     fn string(&self, key: &str) -> &'a str {
@@ -154,6 +165,23 @@ fn list<'a>(metadata: &'a Value, key: &str) -> &'a [Value] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sentence_piece_has_the_first_and_the_end_token_of_llama_cpp_unless_the_file_names_others() {
+        let read = |metadata: &Value| {
+            let vocabulary = Vocabulary::read(metadata).unwrap();
+            let text = crate::text::Text::new(vocabulary.settings().unwrap(), 5).unwrap();
+            (text.tokens("a", true, 9).unwrap(), vocabulary.end_tokens())
+        };
+        let mut metadata = json!({
+            "tokenizer.ggml.model": "llama", "tokenizer.ggml.tokens": ["<unk>", "<s>", "</s>", "▁", "a"],
+            "tokenizer.ggml.scores": vec![0; 5], "tokenizer.ggml.token_type": [2, 3, 3, 1, 1],
+        });
+        assert_eq!(read(&metadata), (vec![1, 3, 4], vec![2]));
+        metadata["tokenizer.ggml.bos_token_id"] = 2.into();
+        metadata["tokenizer.ggml.eos_token_id"] = 0.into();
+        assert_eq!(read(&metadata), (vec![2, 3, 4], vec![0]));
+    }
 
     #[test]
     fn a_vocabulary_whose_merges_would_take_gigabytes_is_refused() {
