@@ -176,7 +176,8 @@ SPACE = {"type": "namespace", "name": "n", "tools": [{"type": "function", "name"
 @pytest.mark.parametrize("path, body, name", [
     ("chat/completions", anthropic(reasoning=[{"type": "text", "text": "b"}]), "messages.reasoning"),
     ("chat/completions", anthropic(reasoning_content="b", thinking="c"), "messages.thinking"),
-    ("chat/completions", anthropic(reasoning_content="b", reasoning="b", name="f", tool_name="f"), None),
+    ("chat/completions", anthropic(reasoning_content="b", reasoning="b"), None),
+    ("chat/completions", anthropic(role="tool", name="f", tool_name="f"), None),
     ("chat/completions", anthropic(name="f", tool_name="g"), "messages.name"),
     ("chat/completions", anthropic(tool_name=1), "messages.tool_name"),
     ("chat/completions", anthropic(tool_calls=[{**CALL, "name": "g"}]), "messages.name"),

@@ -5,6 +5,7 @@
 
 use serde_json::{Map, Value, json};
 
+use super::fields::says_nothing;
 use crate::error::ApiError;
 
 /// The types of such parts in all the APIs, by what they hold.
@@ -42,11 +43,15 @@ pub fn replace(request: &mut Map<String, Value>) -> Result<(), ApiError> {
 /// The index of the user's message that is to be answered. There is none after a tool's result: some agents pass what a tool
 /// has returned on in the user's name.
 fn question(messages: &[Value]) -> Option<usize> {
-    let last = messages.iter().rposition(|it| it["role"] != "system" && it["role"] != "developer")?;
-    let is_result = |message: &Value| {
-        let mut parts = message["content"].as_array().into_iter().flatten();
-        message["role"] == "tool" || parts.any(|part| part["type"] == "tool_result")
+    let has = |it: &Value, kind: &str| {
+        it["content"].as_array().into_iter().flatten().any(|part| part["type"] == kind)
     };
+    let is_prefill =
+        |it: &Value| it["role"] == "assistant" && says_nothing(&it["tool_calls"]) && !has(it, "tool_use");
+    let last = messages
+        .iter()
+        .rposition(|it| it["role"] != "system" && it["role"] != "developer" && !is_prefill(it))?;
+    let is_result = |it: &Value| it["role"] == "tool" || has(it, "tool_result");
     let has_result = messages[last.saturating_sub(1)..=last].iter().any(is_result);
     (messages[last]["role"] == "user" && !has_result).then_some(last)
 }

@@ -159,7 +159,9 @@ async fn read<T: Send + 'static>(
         intake::check_tokens(&fields, model)?;
         // The reader's own refusal says more.
         let (inner, read) = (inner_keys::unknown(&fields), read(&mut fields, &app.served)?);
-        Ok::<_, ApiError>((read, Ignored(fields.finish()?.into_iter().chain(inner?).collect())))
+        let (mut names, inner) = (fields.finish()?, inner?);
+        names.retain(|name| !inner.contains(name));
+        Ok::<_, ApiError>((read, Ignored(names.into_iter().chain(inner).collect())))
     };
     let read_again = read_all.clone();
     fields.is_hurried = true;

@@ -158,13 +158,18 @@ pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> 
 
 /// The prompt for the next turn of `chat`, and how that turn is written.
 pub fn chat_prompt(
-    fields: &Fields,
+    fields: &mut Fields,
     model: &Model,
     (chat, field): Named<&Chat>,
 ) -> Result<(Vec<u32>, AnswerFormat), ApiError> {
     let prompt = if fields.is_hurried { chat.prompt_in_a_hurry(model) } else { Some(chat.prompt(model)) };
     let prompt = prompt.ok_or_else(|| ApiError::unavailable(TAKES_LONG, "its prompt takes long to make"))?;
-    prompt.map_err(|error| ApiError::of_text(field, error))
+    let (prompt, format) = prompt.map_err(|error| ApiError::of_text(field, error))?;
+    if format.prompt_lacks_names {
+        // Nobody takes it, so it is named as ignored.
+        fields.put(&format!("{field}.name"), true.into());
+    }
+    Ok((prompt, format))
 }
 
 /// The order for the next turn of `chat`, whose messages came from the field that it is named by.

@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// Serialised, it keeps what a grammar needs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AnswerFormat {
+    /// The template has left out the `name` of some speaker.
+    #[serde(skip)]
+    pub prompt_lacks_names: bool,
     pub(crate) thoughts: ThoughtFormat,
     pub(crate) start: Start,
     /// `None` if the answer calls nothing, or if its calls are harmony's messages.
@@ -44,6 +47,7 @@ impl AnswerFormat {
         let calls = calls.filter(|_| may_call);
         let has_tags = calls.as_ref().is_some_and(|calls| calls.tags.is_some());
         AnswerFormat {
+            prompt_lacks_names: false,
             thoughts,
             start,
             calls,

@@ -106,14 +106,14 @@ impl CallFormat {
     pub fn spell_out(&self, messages: Vec<ChatMessage>) -> Vec<ChatMessage> {
         let mut spelt: Vec<ChatMessage> = Vec::new();
         let mut follows_result = false;
-        for ChatMessage { role, content, thoughts, tool_calls, .. } in messages {
+        for ChatMessage { role, content, thoughts, tool_calls, name, .. } in messages {
             let is_result = role == "tool";
             let result = || format!("<tool_response>\n{content}\n</tool_response>");
             match spelt.last_mut() {
                 Some(last) if is_result && follows_result => append(&mut last.content, "\n", &result()),
                 _ if is_result => spelt.push(ChatMessage::new("user", result())),
                 _ => {
-                    let mut message = ChatMessage { thoughts, ..ChatMessage::new(role, content) };
+                    let mut message = ChatMessage { thoughts, name, ..ChatMessage::new(role, content) };
                     for call in &tool_calls {
                         append(&mut message.content, "\n", &self.write(&call.name, &call.spaced_arguments()));
                     }

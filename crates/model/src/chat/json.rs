@@ -146,10 +146,14 @@ pub fn keep_numbers(request: &[u8]) -> Cow<'_, [u8]> {
     }
 
     let top: Fields<'_> = serde_json::from_slice(request).unwrap_or_default();
-    let mut arguments = Vec::new();
+    let (mut arguments, mut added_tools) = (Vec::new(), Vec::new());
     for message in ["messages", "prompt", "input"].into_iter().flat_map(|key| each(top.get(key))) {
         arguments.push(message.get("arguments").copied());
-        arguments.extend(each(message.get("content")).map(|block| block.get("input").copied()));
+        for block in each(message.get("content")) {
+            arguments.push(block.get("input").copied());
+            let blocks = each(block.get("content")).chain([block]);
+            added_tools.extend(blocks.filter_map(|it| fields(it.get("tool")).get("definition").copied()));
+        }
         let functions = each(message.get("tool_calls")).map(|call| fields(call.get("function")));
         arguments.extend(functions.map(|function| function.get("arguments").copied()));
     }
@@ -162,6 +166,7 @@ pub fn keep_numbers(request: &[u8]) -> Cow<'_, [u8]> {
         objects.extend([fields(format.get("json_schema")), format].map(|it| it.get("schema").copied()));
     }
     let later_tools = each(top.get("input")).flat_map(|item| each(item.get("tools")));
+    let later_tools = later_tools.chain(added_tools.iter().map(|tool| fields(Some(tool))));
     for tool in each(top.get("tools")).chain(each(top.get("loaded_tools"))).chain(later_tools) {
         for function in each(tool.get("tools")).chain([fields(tool.get("function")), tool]) {
             objects.extend(["parameters", "input_schema"].map(|key| function.get(key).copied()));

@@ -9,6 +9,7 @@ use super::message::CallShape;
 use super::prefix::{late_systems, without_late_systems};
 use super::{CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, template_variables};
 use crate::InputError;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// This and a number of seven digits begin the name of a call, to show where its preamble belongs.
@@ -22,6 +23,8 @@ enum Part {
     Text(usize),
     Call,
     Tool,
+    /// A speaker's name. Few templates have a place for one, so its loss is only reported.
+    Name,
 }
 
 /// How a conversation is rewritten for its template. The default changes nothing.
@@ -55,6 +58,8 @@ pub(super) struct Renderer<'a> {
     pub template: &'a ChatTemplate,
     pub thoughts: ThoughtFormat,
     pub calls: Option<&'a CallFormat>,
+    /// Whether the last rendering left out a speaker's name.
+    pub lacks_names: Cell<bool>,
 }
 
 impl Renderer<'_> {
@@ -75,6 +80,7 @@ impl Renderer<'_> {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
                 Ok(text) => {
                     let mut lost = unmarked(&text, &parts, &stem);
+                    self.lacks_names.set(lost.extract_if(.., |it| matches!(it, Part::Name)).count() > 0);
                     if layout.system == System::AsGiven {
                         lost.extend(moved_forward(&text, &parts, &stem, messages));
                     }
@@ -170,6 +176,7 @@ impl Layout {
                 Part::Text(index) if messages[index].role != "tool" => {}
                 Part::Text(_) | Part::Call => next.has_one_call_per_turn = true,
                 Part::Tool => next.describes_tools = true,
+                Part::Name => {}
             }
         }
         if next == *self { self.with_fewer_systems(messages) } else { Some(next) }
@@ -203,6 +210,9 @@ fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessag
     for (index, message) in messages.iter_mut().enumerate() {
         if !message.content.trim().is_empty() || message.role == "tool" {
             add(&mut message.content, Part::Text(index));
+        }
+        if message.role != "tool" {
+            message.name.iter_mut().filter(|name| !name.is_empty()).for_each(|name| add(name, Part::Name));
         }
         message.tool_calls.iter_mut().for_each(|call| add(&mut call.name, Part::Call));
     }
@@ -240,6 +250,7 @@ fn leaves_out(part: Part, messages: &[ChatMessage]) -> InputError {
         Part::Text(index) => format!("message {}, whose role is `{:.40}`", index + 1, messages[index].role),
         Part::Call => "a tool call".into(),
         Part::Tool => "a tool".into(),
+        Part::Name => "a name".into(),
     };
     InputError::Chat { reason: format!("its template leaves out {part}") }
 }

@@ -136,15 +136,23 @@ impl Chat {
         let thoughts = ThoughtFormat::of_template(template);
         let calls = self.call_format(template, thoughts);
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
-        let renderer =
-            Renderer { chat: self, template, thoughts, calls: calls.as_ref().or(of_harmony.as_ref()) };
+        let renderer = Renderer {
+            chat: self,
+            template,
+            thoughts,
+            calls: calls.as_ref().or(of_harmony.as_ref()),
+            lacks_names: false.into(),
+        };
         let mut earlier = number_calls(earlier);
         prefix::drop_billing_lines(&mut earlier);
         let (text, start) = match begun {
             Some(begun) => renderer.resume(&earlier, begun)?,
             None => renderer.open_turn(&earlier)?,
         };
-        Ok((text, AnswerFormat::new(self, thoughts, start, calls)))
+        let lacks_names = renderer.lacks_names.get();
+        let mut format = AnswerFormat::new(self, thoughts, start, calls);
+        format.prompt_lacks_names = lacks_names;
+        Ok((text, format))
     }
 
     /// `None` if the conversation has no tools, or if its calls are harmony's messages.

@@ -1,0 +1,40 @@
+"""What a caller sends reaches the model as it was meant, or the caller is told."""
+
+import json
+
+import pytest
+from harness import Swarm, request
+from talker import CALL, END, THINK, THOUGHT, write_talker, write_thinker
+
+HELLO = {"role": "user", "content": "Hi"}
+
+
+def post(gateway, path, **body):
+    return json.load(request(gateway.url + path, "POST", body))
+
+
+def test_the_numbers_of_an_added_tool_are_not_rounded(talker):
+    def digest(number):
+        tool = {"name": "track", "input_schema": {"type": "object", "properties": {"id": {"type": "integer", "default": number}}}}
+        addition = {"type": "tool_addition", "tool": {"type": "tool_definition", "definition": tool}}
+        return post(talker, "/v1/messages", messages=[HELLO, {"role": "system", "content": [addition]}], max_tokens=1, temperature=0)["digest"]
+
+    assert digest(10**23 + 1) == digest(10**23 + 1) != digest(10**23 + 2)
+
+
+def test_a_speaker_s_name_is_shown_or_named_as_ignored(tmp_path):
+    template = "{% for m in messages %}{{ m.name if m.role == 'user' }}{{ m.content }}{% endfor %}"
+    with Swarm(write_talker(tmp_path / "model", template)) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        for role, ignored in [("user", None), ("assistant", "messages.name")]:
+            messages = [{**HELLO, "role": role, "name": "Ann"}, {**HELLO, "name": "Bob"}]
+            response = gateway.post("chat/completions", messages=messages, max_tokens=1)
+            assert (response.status, response.headers["ignored-fields"]) == (200, ignored)
+
+
+def test_a_question_about_a_picture_is_refused_though_its_answer_is_begun(talker):
+    picture = {"role": "user", "content": [{"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": "AAAA"}}]}
+    messages = [picture, {"role": "assistant", "content": "It is"}]
+    assert "Could not process image" in post(talker, "/v1/messages", messages=messages, max_tokens=1)["error"]["message"]
+    assert talker.post("messages", messages=[*messages, HELLO], max_tokens=1).status == 200
