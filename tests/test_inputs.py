@@ -38,3 +38,30 @@ def test_a_question_about_a_picture_is_refused_though_its_answer_is_begun(talker
     messages = [picture, {"role": "assistant", "content": "It is"}]
     assert "Could not process image" in post(talker, "/v1/messages", messages=messages, max_tokens=1)["error"]["message"]
     assert talker.post("messages", messages=[*messages, HELLO], max_tokens=1).status == 200
+
+
+PENSIVE = {"seed": 2, "temperature": 1, "logit_bias": {str(THOUGHT): 3, str(END): 1, str(THINK): -100, str(CALL): -100}}
+QUESTION = {"role": "user", "content": "Rain in Oslo?"}
+
+
+@pytest.fixture(scope="module")
+def thinker(tmp_path_factory):
+    with Swarm(write_thinker(tmp_path_factory.mktemp("models") / "thinker")) as swarm:
+        swarm.serve("0..8")
+        yield swarm.gateway()
+
+
+def test_thoughts_have_the_signature_without_which_clients_do_not_send_them_back(thinker):
+    options = {"model": "thinker", "max_tokens": 2000, "messages": [QUESTION], "extra_body": PENSIVE}
+    signature = thinker.anthropic.messages.create(**options).content[0].signature
+    with thinker.anthropic.messages.stream(**options) as stream:
+        assert [event.signature for event in stream if event.type == "signature"] == [signature] != [""]
+        assert stream.get_final_message().content[0].signature == signature
+
+
+def test_thoughts_that_come_back_as_a_bare_id_are_taken_from_the_store(thinker):
+    ask = lambda *items, **more: post(thinker, "/v1/responses", input=[QUESTION, *items], **PENSIVE, **more)
+    thoughts, answer = ask(max_output_tokens=2000)["output"]
+    digest = lambda *items: ask(*items, answer, QUESTION, max_output_tokens=1)["digest"]
+    bare = {"type": "reasoning", "id": thoughts["id"], "summary": []}
+    assert digest(bare) == digest(thoughts) != digest() == digest({**bare, "id": "rs_0123456789abcdef_0"})

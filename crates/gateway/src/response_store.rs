@@ -136,18 +136,20 @@ impl ResponseStore {
             _ => return Err(ApiError::bad_field("input", "give a text, or a list of items")),
         };
         for item in given {
-            let Some(id) = reference(&item) else {
+            let Some(id) = reference(&item).or_else(|| bare_thoughts(&item)) else {
                 items.push(item);
                 continue;
             };
             let output = match outputs.entry(number_of(id)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let text = self.read(owner, id, Part::Output, None)?.ok_or_else(|| gone("input", id))?;
-                    entry.insert(taken.items(&text)?)
+                    let text = self.read(owner, id, Part::Output, None)?;
+                    entry.insert(text.map(|text| taken.items(&text)).transpose()?.unwrap_or_default())
                 }
             };
-            let found = output.iter().find(|item| item["id"] == id).ok_or_else(|| gone("input", id))?;
+            // A conversation can do without thoughts that were never stored.
+            let found = output.iter().find(|item| item["id"] == id).or(bare_thoughts(&item).and(Some(&item)));
+            let found = found.ok_or_else(|| gone("input", id))?;
             taken.add(found.to_string().len())?;
             items.push(found.clone());
         }
@@ -286,6 +288,14 @@ fn failed(message: impl Display) -> ApiError {
 fn reference(item: &Value) -> Option<&str> {
     let is_bare = item["type"].is_null() && item["role"].is_null();
     item["id"].as_str().filter(|_| is_bare || item["type"] == "item_reference")
+}
+
+/// The id of thoughts that have come back without their text, as LangChain and LiteLLM send them after a stream.
+fn bare_thoughts(item: &Value) -> Option<&str> {
+    let has_text = |key| item[key].as_array().into_iter().flatten().any(|part| part["text"] != "");
+    item["id"]
+        .as_str()
+        .filter(|_| item["type"] == "reasoning" && !has_text("content") && !has_text("summary"))
 }
 
 /// A response is `resp_NUMBER`, and its items are like `msg_NUMBER_0`.

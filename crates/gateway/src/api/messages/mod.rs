@@ -18,6 +18,9 @@ use crate::generation::{Finish, Order, Piece, Usage};
 use crate::served::Served;
 use crate::session::Caller;
 
+/// Clients send back as thoughts only what has a signature. Ours proves nothing, since those are taken as they come.
+const SIGNATURE: &str = "unsigned";
+
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
         let chat = read_chat(fields)?;
@@ -74,12 +77,12 @@ impl Reply for Message {
     }
 
     fn piece(&mut self, _: usize, piece: Piece) -> Vec<Event> {
-        self.output.push(piece).into_iter().map(event).collect()
+        self.output.push(piece).into_iter().flat_map(events).collect()
     }
 
     /// Anthropic's libraries swallow a `ping`, so Claude Code hangs up after ten minutes of those.
     fn sign_of_life(&mut self, _: usize) -> Vec<Event> {
-        self.output.add_nothing(self.may_think).into_iter().map(event).collect()
+        self.output.add_nothing(self.may_think).into_iter().flat_map(events).collect()
     }
 
     fn end(&mut self) -> Vec<Event> {
@@ -123,12 +126,26 @@ impl Message {
     }
 }
 
+fn events(change: Change) -> impl Iterator<Item = Event> {
+    let signature = match change {
+        Change::Closed(index, Item::Thoughts(_)) => {
+            let delta = json!({"type": "signature_delta", "signature": SIGNATURE});
+            Some(typed("content_block_delta", json!({"index": index, "delta": delta})))
+        }
+        _ => None,
+    };
+    signature.into_iter().chain([event(change)])
+}
+
 fn event(change: Change) -> Event {
     match change {
         Change::Opened(index, item) => {
             let mut block = block(&item);
             if let Some(input) = block.get_mut("input") {
                 *input = json!({});
+            }
+            if let Some(signature) = block.get_mut("signature") {
+                *signature = "".into();
             }
             typed("content_block_start", json!({"index": index, "content_block": block}))
         }
@@ -150,8 +167,7 @@ fn event(change: Change) -> Event {
 
 fn block(item: &Item) -> Value {
     match item {
-        // Clients demand a signature. Ours is empty, since thoughts that come back are taken as they are.
-        Item::Thoughts(thoughts) => json!({"type": "thinking", "thinking": thoughts, "signature": ""}),
+        Item::Thoughts(thoughts) => json!({"type": "thinking", "thinking": thoughts, "signature": SIGNATURE}),
         Item::Text(text) => json!({"type": "text", "text": text}),
         Item::Call(call) => {
             json!({"type": "tool_use", "id": call.id, "name": call.name, "input": call.whole_arguments().unwrap_or("{}")})
