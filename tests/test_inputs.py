@@ -2,6 +2,7 @@
 
 import json
 
+import ollama
 import pytest
 from harness import Swarm, request
 from talker import CALL, END, THINK, THOUGHT, write_talker, write_thinker
@@ -65,3 +66,25 @@ def test_thoughts_that_come_back_as_a_bare_id_are_taken_from_the_store(thinker):
     digest = lambda *items: ask(*items, answer, QUESTION, max_output_tokens=1)["digest"]
     bare = {"type": "reasoning", "id": thoughts["id"], "summary": []}
     assert digest(bare) == digest(thoughts) != digest() == digest({**bare, "id": "rs_0123456789abcdef_0"})
+
+
+@pytest.mark.parametrize("token, answer", [(ord("a"), "aaa"), (END, "")])
+def test_a_follow_up_by_ollama_s_context_has_the_prompt_of_the_whole_chat(talker, token, answer):
+    options = {"system": "Be brief.", "options": {"num_predict": 3, "logit_bias": {str(token): 100}}}
+    client = ollama.Client(talker.url)
+    first = client.generate("talker", "I am Ada.", **options)
+    *_, second = client.generate("talker", "Who am I?", context=first.context, stream=True, **options)
+    turns = [("system", "Be brief."), ("user", "I am Ada."), ("assistant", answer), ("user", "Who am I?")]
+    whole = post(talker, "/tokenize", messages=[{"role": role, "content": text} for role, text in turns])["tokens"]
+    assert second.context == whole + [token] * second.eval_count
+    assert post(talker, "/api/generate", prompt="a", context=[256])["error"].startswith("`context`")
+
+
+def test_no_other_field_sends_a_request_to_the_wrong_swarm(swarm, talker_folder):
+    with Swarm(talker_folder) as second:
+        for each in [swarm, second]:
+            each.serve("0..8")
+        gateway = swarm.gateway(f"--model-alias * --also {second.join}")
+        for stray in ['"name": 7', r'"name": "\ud83d"', r'"\ud83d": 1', '"model": "other"']:
+            body = f'{{{stray}, "model": "talker", "prompt": "a", "max_tokens": 1}}'
+            assert json.load(request(f"{gateway.url}/v1/completions", "POST", body))["model"] == "talker"

@@ -1,5 +1,6 @@
 //! Passes a request on to the swarm whose model it names.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Router;
@@ -9,9 +10,9 @@ use axum::middleware::Next;
 use axum::response::Response;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use serde::Deserialize;
+use serde_json::value::RawValue;
 
-use super::intake;
+use super::{intake, surrogates};
 use crate::app::App;
 use crate::error::ApiError;
 
@@ -22,11 +23,12 @@ pub struct OtherSwarm {
     pub api: Router,
 }
 
-#[derive(Deserialize)]
-struct Named {
-    model: Option<String>,
-    /// Ollama's older word.
-    name: Option<String>,
+/// The model that a body names, as its endpoint will read it. `name` is Ollama's older word.
+fn model_in(body: &[u8]) -> Option<String> {
+    let body = surrogates::mend(body);
+    let fields: HashMap<String, &RawValue> = serde_json::from_slice(&body).ok()?;
+    let text = |key| serde_json::from_str::<String>(fields.get(key)?.get()).ok().filter(|it| !it.is_empty());
+    text("model").or_else(|| text("name"))
 }
 
 /// A middleware. What names no other swarm's model, or cannot be read, stays with the first.
@@ -40,7 +42,7 @@ pub async fn pass_on(
     }
     let (head, body) = request.into_parts();
     let body = intake::receive_in_time(body, &app.budget.open()).await?;
-    let name = serde_json::from_slice::<Named>(&body).ok().and_then(|it| it.model.or(it.name));
+    let name = model_in(&body);
     let request = Request::from_parts(head, body.into());
     match name.and_then(|name| app.other(&name)) {
         Some(other) => {

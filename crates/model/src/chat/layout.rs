@@ -195,7 +195,7 @@ impl Layout {
 
 /// A mark is this and a number of seven digits. Filters such as `upper`, `trim` and `tojson` leave digits alone. It is
 /// a hash of the chat, so that no message can hold the mark of another and hide its loss.
-fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: &Chat) -> String {
+pub(super) fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: &Chat) -> String {
     let hash = blake3::hash(format!("{messages:?}{tools:?}{chat_template_kwargs:?}").as_bytes());
     format!("{:020}", u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }

@@ -92,6 +92,24 @@ impl Chat {
         Some(self.prompt_by(model, &template)).filter(|_| !template.was_cut_short.get())
     }
 
+    /// The same as [`prompt`](Self::prompt), for messages that follow the tokens of an `earlier` prompt and its answer.
+    pub fn prompt_after(
+        &self,
+        model: &Model,
+        earlier: &[u32],
+    ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
+        // What the template writes after a made-up answer closes the real one, and repeats no opening.
+        let (mut chat, mark) = (self.clone(), layout::stem_of_marks(self));
+        chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
+        let (text, format) = chat.prompt_text(&model.chat_template())?;
+        let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
+            reason: "its template leaves out the earlier answer".into(),
+        })?;
+        let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
+        let answered = &earlier[..earlier.len() - usize::from(has_ended)];
+        Ok(([answered, &model.try_encode(rest, false)?].concat(), format))
+    }
+
     fn prompt_by(
         &self,
         model: &Model,

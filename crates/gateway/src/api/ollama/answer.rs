@@ -25,6 +25,8 @@ pub struct Answering<const IS_CHAT: bool> {
     /// Only a stream knows it.
     first_token: Option<Instant>,
     so_far: Piece,
+    /// Kept only if the answer has a `context`.
+    prompt: Option<Vec<u32>>,
 }
 
 pub struct Line(Value);
@@ -43,7 +45,10 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
     const ENVELOPE: fn(&ApiError) -> Value = ApiError::ollama_envelope;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {
-        Ok((super::read_order(fields, served, IS_CHAT)?, Answering::new(served, id)))
+        let has_context = super::has_context(fields, IS_CHAT);
+        let order = super::read_order(fields, served, IS_CHAT)?;
+        let prompt = has_context.then(|| order.prompts[0].clone());
+        Ok((order, Answering { prompt, ..Answering::new(served, id) }))
     }
 
     fn whole(mut self, choices: Vec<Piece>) -> Value {
@@ -87,7 +92,14 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
 impl<const IS_CHAT: bool> Answering<IS_CHAT> {
     pub(super) fn new(served: &Served, id: u64) -> Self {
         let model = served.model.info().name.clone();
-        Answering { model, id, started: Instant::now(), first_token: None, so_far: Piece::default() }
+        Answering {
+            model,
+            id,
+            started: Instant::now(),
+            first_token: None,
+            so_far: Piece::default(),
+            prompt: None,
+        }
     }
 
     /// The answer to a request that asks for nothing.
@@ -134,6 +146,10 @@ impl<const IS_CHAT: bool> Answering<IS_CHAT> {
             "eval_count": end.usage.generated, "eval_duration": generating.as_nanos() as u64,
         });
         counts.as_object().into_iter().flatten().for_each(|(name, value)| json[name] = value.clone());
+        if let Some(prompt) = &self.prompt {
+            json["context"] =
+                prompt.iter().copied().chain(self.so_far.tokens.iter().map(|token| token.id)).collect();
+        }
         add_proof(&mut json, &self.so_far);
         json
     }

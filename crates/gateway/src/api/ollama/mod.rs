@@ -27,6 +27,9 @@ use crate::session::Caller;
 const IDLE_OPTIONS: &str = "num_ctx num_batch num_gpu main_gpu num_thread num_keep low_vram f16_kv use_mmap use_mlock numa \
                             num_gqa logits_all vocab_only embedding_only mirostat_tau mirostat_eta";
 
+/// So many bytes of a `context` are searched for the system message. A few tokens can spell a great many.
+const MOST_SEARCHED: usize = 2 << 20;
+
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/api/chat", post(create::<true>))
@@ -51,9 +54,16 @@ async fn create<const IS_CHAT: bool>(caller: Caller, mut fields: Fields) -> Resu
     reply::generate::<Answering<IS_CHAT>>(caller, fields).await
 }
 
+/// Whether the answer returns its conversation's tokens as `context`, and the request may go on from such tokens.
+fn has_context(fields: &Fields, is_chat: bool) -> bool {
+    !is_chat && fields.peek("raw") != Some(&true.into())
+}
+
 fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Order, ApiError> {
     let options = unfold_options(fields)?;
     fields.take::<Value>("keep_alive")?;
+    let context: Vec<u32> =
+        if has_context(fields, is_chat) { fields.take("context")?.unwrap_or_default() } else { Vec::new() };
     if let Some(name) =
         ["images", "template", "context"].into_iter().find(|name| !fields.peek(name).is_none_or(is_empty))
     {
@@ -75,10 +85,21 @@ fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Ord
         let prompt = Prompt::Text(fields.require("prompt")?).encode(&served.model, "prompt", add_start)?;
         order::for_prompt(fields, served, (&chat, "prompt"), (prompt, AnswerFormat::default()), limit)?
     } else {
-        let system = fields.take::<String>("system")?.filter(|text| !text.is_empty());
+        // Programs repeat their system message at each turn.
+        let said = Vec::from_iter(
+            context.iter().flat_map(|&token| served.model.token_bytes(token)).take(MOST_SEARCHED),
+        );
+        let said = String::from_utf8_lossy(&said);
+        let system = fields.take::<String>("system")?.filter(|text| !said.contains(text.trim()));
         chat.messages.extend(system.map(|text| ChatMessage::new("system", text)));
         chat.messages.push(ChatMessage::new("user", fields.require::<String>("prompt")?));
-        order::for_chat(fields, served, (&chat, "prompt"), limit)?
+        let prompt = if context.is_empty() {
+            order::chat_prompt(fields, &served.model, (&chat, "prompt"))?
+        } else {
+            order::check_length(&served.model, (&context, "context"), (1, "context"))?;
+            chat.prompt_after(&served.model, &context).map_err(|error| ApiError::of_text("prompt", error))?
+        };
+        order::for_prompt(fields, served, (&chat, "prompt"), prompt, limit)?
     };
     limit_penalties(fields, &mut order)?;
     options.iter().try_for_each(|name| fields.refuse_unknown(name))?;
