@@ -1,9 +1,9 @@
 //! Runs a checkpoint's tokenizer in a sandbox. Its steps are a stranger's program: they can panic, search without end,
 //! or double a text again and again.
 
-use crate::InputError;
 use crate::sandbox::{Cost, Failure, Sandbox, Service, lock};
 use crate::text::{self, Vocabulary};
+use crate::{InputError, controls};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Mutex;
@@ -41,7 +41,17 @@ pub struct Tokenizing(Option<Tokenizer>);
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Load { json: String, vocabulary: u32 },
-    Encode { text: String, with_start: bool, most_tokens: usize },
+    Encode { text: String, reading: Reading, most_tokens: usize },
+}
+
+/// How a text is to be read.
+#[derive(Serialize, Deserialize)]
+pub enum Reading {
+    /// With the first and the end token that the tokenizer asks for.
+    Whole,
+    Bare,
+    /// Bare, and with this [wedge](crate::controls) in what is to stay text.
+    Parted(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,9 +75,9 @@ impl Encoder {
         }
     }
 
-    pub fn encode(&self, text: &str, with_start: bool, most_tokens: usize) -> Result<Vec<u32>, InputError> {
+    pub fn encode(&self, text: &str, reading: Reading, most_tokens: usize) -> Result<Vec<u32>, InputError> {
         let mut process = lock(&self.processes[usize::from(text.len() > SHORT_TEXT_BYTES)]);
-        match process.encode(&self.json, text, with_start, most_tokens) {
+        match process.encode(&self.json, text, reading, most_tokens) {
             Ok(Reply::Tokens(tokens)) => Ok(tokens),
             Ok(Reply::TooMany) => Err(InputError::too_many_tokens(most_tokens)),
             Ok(Reply::Refused(reason)) => Err(InputError::Tokenizer { reason }),
@@ -98,7 +108,7 @@ impl Process {
         &mut self,
         json: &str,
         text: &str,
-        with_start: bool,
+        reading: Reading,
         most_tokens: usize,
     ) -> Result<Reply, Failure> {
         if self.sandbox.has_ended() || self.loaded_bytes.is_none() {
@@ -114,8 +124,7 @@ impl Process {
             cpu: MOST_TO_ENCODE.cpu + CPU_PER_BYTE * text.len().try_into().unwrap_or(u32::MAX),
             bytes: loaded_bytes + MOST_TO_ENCODE.bytes + BYTES_PER_TOKEN * tokens,
         };
-        let reply =
-            self.sandbox.call(Request::Encode { text: text.into(), with_start, most_tokens }, most)?;
+        let reply = self.sandbox.call(Request::Encode { text: text.into(), reading, most_tokens }, most)?;
         self.loaded_bytes = Some(loaded_bytes);
         Ok(reply)
     }
@@ -134,8 +143,8 @@ impl Service for Tokenizing {
                     Reply::Loaded(vocabulary)
                 })
             }
-            Request::Encode { text, with_start, most_tokens } => {
-                encode(self.0.as_ref().expect("it is loaded first"), &text, with_start, most_tokens)
+            Request::Encode { text, reading, most_tokens } => {
+                encode(self.0.as_ref().expect("it is loaded first"), &text, reading, most_tokens)
             }
         };
         reply.unwrap_or_else(|error| Reply::Refused(error.to_string().chars().take(500).collect()))
@@ -145,18 +154,22 @@ impl Service for Tokenizing {
 fn encode(
     tokenizer: &Tokenizer,
     text: &str,
-    with_start: bool,
+    reading: Reading,
     most_tokens: usize,
 ) -> tokenizers::Result<Reply> {
     if text.len() > most_tokens {
-        let mut count = 0;
-        for piece in text.as_bytes().chunks(PIECE_BYTES) {
+        let (mut count, wedge) = (0, if let Reading::Parted(wedge) = &reading { Some(wedge) } else { None });
+        let joined = wedge.map(|wedge| text.replace(wedge, ""));
+        for piece in joined.as_deref().unwrap_or(text).as_bytes().chunks(PIECE_BYTES) {
             count += tokenizer.encode_fast(String::from_utf8_lossy(piece), false)?.len();
             if count > most_tokens {
                 return Ok(Reply::TooMany);
             }
         }
     }
-    let encoding = tokenizer.encode_fast(text, with_start)?;
-    Ok(if encoding.len() > most_tokens { Reply::TooMany } else { Reply::Tokens(encoding.get_ids().into()) })
+    let tokens = match reading {
+        Reading::Parted(wedge) => controls::encode(tokenizer, text, &wedge)?,
+        _ => tokenizer.encode_fast(text, matches!(reading, Reading::Whole))?.get_ids().into(),
+    };
+    Ok(if tokens.len() > most_tokens { Reply::TooMany } else { Reply::Tokens(tokens) })
 }

@@ -27,6 +27,7 @@ mod blocks;
 mod cache;
 mod chat;
 mod checkpoint;
+mod controls;
 mod decimal;
 #[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
 mod decoder;

@@ -1,8 +1,11 @@
 //! Between text and tokens.
 
-use crate::encoder::Encoder;
+use crate::controls::Controls;
+use crate::encoder::{Encoder, Reading};
 use crate::{ChatTemplate, InputError, Sampling, tokenizer};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use tokenizers::{Encoding, Token, Tokenizer};
 
 /// In bytes. The longest real ones have about a thousand, and each is copied wherever it is read or written.
@@ -88,6 +91,7 @@ pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Opti
 pub struct Text {
     tokenizer: Option<(Encoder, Vocabulary)>,
     settings: TextSettings,
+    controls: OnceLock<Controls>,
 }
 
 /// What is known of a tokenizer outside its sandbox.
@@ -96,6 +100,8 @@ pub struct Vocabulary {
     spellings: Vec<Spelling>,
     /// What it puts before every text.
     opening: Vec<u32>,
+    /// Its added tokens in the order of their ids, each with whether it is special.
+    added: Vec<(String, bool)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,8 +119,14 @@ impl Text {
         {
             return Err(format!("its chat template has over {LONGEST_TEMPLATE} bytes").into());
         }
-        let Some(json) = settings.tokenizer.take() else { return Ok(Text { tokenizer: None, settings }) };
-        Ok(Text { tokenizer: Some(Encoder::load(json, vocabulary)?), settings })
+        let tokenizer = settings.tokenizer.take().map(|json| Encoder::load(json, vocabulary)).transpose()?;
+        Ok(Text { tokenizer, settings, controls: OnceLock::new() })
+    }
+
+    pub fn controls(&self) -> &Controls {
+        let added = self.tokenizer.as_ref().map_or(&[][..], |(_, vocabulary)| &vocabulary.added);
+        self.controls
+            .get_or_init(|| Controls::new(added, self.settings.chat_template.as_deref().unwrap_or_default()))
     }
 
     pub fn recommended_sampling(&self) -> Option<&Sampling> {
@@ -122,9 +134,9 @@ impl Text {
     }
 
     /// The tokens of what the chat template wrote. The model goes on from there, so no end token is added.
-    pub fn encode_chat(&self, text: &str, most: usize) -> Result<Vec<u32>, InputError> {
+    pub fn encode_chat(&self, text: &str, wedge: &str, most: usize) -> Result<Vec<u32>, InputError> {
         let TextSettings { chat_template, first_chat_token, bos_token, .. } = &self.settings;
-        let mut tokens = self.tokens(text, false, most)?;
+        let mut tokens = self.parted_tokens(text, wedge, most)?;
         let opening = match chat_template {
             Some(_) => Vec::from_iter(*first_chat_token),
             None => {
@@ -136,7 +148,7 @@ impl Text {
         }
         // The template may have spelt out a first token that the tokenizer takes for ordinary text.
         if let Some(rest) = text.strip_prefix(bos_token).filter(|_| !bos_token.is_empty()) {
-            tokens = self.tokens(rest, false, most)?;
+            tokens = self.parted_tokens(rest, wedge, most)?;
         }
         Ok([opening, tokens].concat())
     }
@@ -194,8 +206,21 @@ impl Text {
     }
 
     pub fn tokens(&self, text: &str, with_start: bool, most: usize) -> Result<Vec<u32>, InputError> {
+        self.read(text, if with_start { Reading::Whole } else { Reading::Bare }, most)
+    }
+
+    /// For a text in which control tokens may have been [parted](Controls::part).
+    pub fn parted_tokens(&self, text: &str, wedge: &str, most: usize) -> Result<Vec<u32>, InputError> {
+        self.read(
+            text,
+            if text.contains(wedge) { Reading::Parted(wedge.into()) } else { Reading::Bare },
+            most,
+        )
+    }
+
+    fn read(&self, text: &str, reading: Reading, most: usize) -> Result<Vec<u32>, InputError> {
         match &self.tokenizer {
-            Some((encoder, _)) => encoder.encode(text, with_start, most),
+            Some((encoder, _)) => encoder.encode(text, reading, most),
             None if text.len() > most => Err(InputError::too_many_tokens(most)),
             None => Ok(text.bytes().map(u32::from).collect()),
         }
@@ -237,9 +262,10 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
 
     let text = Encoding::from_tokens(vec![Token::new(0, String::new(), (0, 0))], 0);
     let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
-    let added = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
-    let opening = whole.get_ids().iter().copied().take(added).collect();
-    Ok((tokenizer, Vocabulary { spellings, opening }))
+    let count = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
+    let opening = whole.get_ids().iter().copied().take(count).collect();
+    let added = BTreeMap::from_iter(added).into_values().map(|it| (it.content, it.special)).collect();
+    Ok((tokenizer, Vocabulary { spellings, opening, added }))
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.

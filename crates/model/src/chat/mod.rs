@@ -99,7 +99,8 @@ impl Chat {
         earlier: &[u32],
     ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         // What the template writes after a made-up answer closes the real one, and repeats no opening.
-        let (mut chat, mark) = (self.clone(), layout::stem_of_marks(self));
+        let (mut chat, wedge) = self.with_controls_parted(model);
+        let mark = String::from_iter(wedge.chars().rev());
         chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
         let (text, format) = chat.prompt_text(&model.chat_template())?;
         let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
@@ -107,7 +108,7 @@ impl Chat {
         })?;
         let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
         let answered = &earlier[..earlier.len() - usize::from(has_ended)];
-        Ok(([answered, &model.try_encode(rest, false)?].concat(), format))
+        Ok(([answered, &model.text().parted_tokens(rest, &wedge, model.most_tokens())?].concat(), format))
     }
 
     fn prompt_by(
@@ -115,8 +116,26 @@ impl Chat {
         model: &Model,
         template: &ChatTemplate,
     ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
-        let (text, format) = self.prompt_text(template)?;
-        Ok((model.text().encode_chat(&text, model.most_tokens())?, format))
+        let (chat, wedge) = self.with_controls_parted(model);
+        let (text, format) = chat.prompt_text(template)?;
+        Ok((model.text().encode_chat(&text, &wedge, model.most_tokens())?, format))
+    }
+
+    /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
+    /// call's arguments, into which a model copies what it has read.
+    fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
+        let (mut chat, wedge, controls) =
+            (self.clone(), layout::stem_of_marks(self), model.text().controls());
+        for message in &mut chat.messages {
+            // Templates also call a result's role `ipython`, `function` or `observation`.
+            if !message.is_system() && message.role != "user" && message.role != "assistant" {
+                message.content = controls.part(&message.content, &wedge);
+            }
+            for call in &mut message.tool_calls {
+                call.arguments = controls.part(&call.spaced_arguments(), &wedge);
+            }
+        }
+        (chat, wedge)
     }
 
     /// The tools that `tool_choice` leaves.

@@ -26,12 +26,20 @@ pub(super) fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
             let call = &calls.given[number];
             (place.tool_call_id, place.name) = (Some(id(number)), Some(call.name.clone()));
             if number != first + index {
-                let label = format!("[result of {}({:.LONGEST_LABEL$})]\n", call.name, call.arguments);
+                let label = format!("[result of {}({})]\n", call.name, abridged(&call.arguments));
                 place.content.insert_str(0, &label);
             }
         }
     }
     messages
+}
+
+/// It never cuts within digits, which would change a number or leave half a [wedge](crate::controls).
+fn abridged(arguments: &str) -> String {
+    match arguments.char_indices().nth(LONGEST_LABEL) {
+        Some((end, _)) => format!("{}...", arguments[..end].trim_end_matches(|it: char| it.is_ascii_digit())),
+        None => arguments.into(),
+    }
 }
 
 fn id(number: usize) -> String {
