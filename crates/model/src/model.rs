@@ -299,6 +299,16 @@ impl Model {
         self.text().token_spelling(token)
     }
 
+    /// The text that begins with these `tokens`, without the space that SentencePiece puts before one.
+    pub fn spell_text(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
+        self.text().decode(tokens, with_controls)
+    }
+
+    /// The tokens that the model starts texts with.
+    pub fn start_tokens(&self) -> &[u32] {
+        self.text().opening()
+    }
+
     /// A block, with zeros in place of any weights that would come from files.
     pub(crate) fn block_without_files(&self, index: u16) -> Block {
         match &self.origin {

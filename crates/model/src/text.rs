@@ -100,6 +100,8 @@ pub struct Vocabulary {
     spellings: Vec<Spelling>,
     /// What it puts before every text.
     opening: Vec<u32>,
+    /// Whether it also puts a space there, as SentencePiece does.
+    adds_space: bool,
     /// Its added tokens in the order of their ids, each with whether it is special.
     added: Vec<(String, bool)>,
 }
@@ -139,9 +141,7 @@ impl Text {
         let mut tokens = self.parted_tokens(text, wedge, most)?;
         let opening = match chat_template {
             Some(_) => Vec::from_iter(*first_chat_token),
-            None => {
-                self.tokenizer.as_ref().map(|(_, vocabulary)| vocabulary.opening.clone()).unwrap_or_default()
-            }
+            None => self.opening().into(),
         };
         if tokens.is_empty() || tokens.starts_with(&opening) {
             return Ok(tokens);
@@ -187,6 +187,18 @@ impl Text {
             eos_token,
             ends.filter(|end| !end.is_empty()).collect(),
         )
+    }
+
+    /// What the tokenizer puts before every text.
+    pub fn opening(&self) -> &[u32] {
+        self.tokenizer.as_ref().map_or(&[], |(_, vocabulary)| &vocabulary.opening)
+    }
+
+    pub fn decode(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
+        let adds_space = self.tokenizer.as_ref().is_some_and(|(_, vocabulary)| vocabulary.adds_space);
+        let mut bytes = tokens.iter().flat_map(|&token| self.spell(token, with_controls)).peekable();
+        bytes.next_if(|&byte| adds_space && byte == b' ');
+        bytes.collect()
     }
 
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
@@ -264,8 +276,11 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
     let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
     let count = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
     let opening = whole.get_ids().iter().copied().take(count).collect();
+    let steps = serde_json::to_string(&(tokenizer.get_normalizer(), tokenizer.get_pre_tokenizer()))?;
+    let spacers = [r#""prepend":"▁""#, r#""▁","prepend_scheme":"first""#, r#""▁","prepend_scheme":"always""#];
+    let adds_space = spacers.iter().any(|step| steps.contains(step));
     let added = BTreeMap::from_iter(added).into_values().map(|it| (it.content, it.special)).collect();
-    Ok((tokenizer, Vocabulary { spellings, opening, added }))
+    Ok((tokenizer, Vocabulary { spellings, opening, adds_space, added }))
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.

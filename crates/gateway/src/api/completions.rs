@@ -23,6 +23,13 @@ impl Reply for Completion {
     type Event = Event;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Completion), ApiError> {
+        let (echo, text) = (fields.flag("echo")?, |prompt: &Value| prompt.as_str().map(str::to_owned));
+        let texts = match fields.peek("prompt").filter(|_| echo) {
+            Some(Value::Array(prompts)) if prompts.iter().any(Value::is_string) => {
+                prompts.iter().map(text).collect()
+            }
+            prompt => Vec::from_iter(prompt.map(text)),
+        };
         let prompts = order::prompts(fields, "prompt", &served.model)?;
         let own_limit = (fields.take("max_tokens")?, "max_tokens");
         let is_lifted = order::lifts_limit(fields);
@@ -35,7 +42,7 @@ impl Reply for Completion {
         if fields.peek("logprobs") == Some(&false.into()) {
             fields.take::<bool>("logprobs")?;
         }
-        let (logprobs, echo) = (fields.within("logprobs", 0..=order::MOST_LOGPROBS)?, fields.flag("echo")?);
+        let logprobs = fields.within("logprobs", 0..=order::MOST_LOGPROBS)?;
         // Scoring a prompt is work enough, with no token to follow.
         let limit = max_tokens.max((echo && logprobs.is_some()).into());
         for prompt in &prompts {
@@ -52,6 +59,7 @@ impl Reply for Completion {
             stops,
             logprobs,
             echo,
+            texts,
             ..order::common(fields, served, &form, AnswerFormat::default())?
         };
         let frame = Frame::read(fields, served, format!("cmpl-{id:016x}"), form.created, &order)?;

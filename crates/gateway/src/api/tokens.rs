@@ -59,16 +59,15 @@ pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiE
     let charge = caller.charge.clone();
     let (bytes, ignored) = super::read(&caller, fields, move |fields, Served { model, .. }| {
         let (tokens, vocabulary) = (fields.require::<Vec<u32>>("tokens")?, model.info().vocabulary);
-        let spell =
-            if fields.flag("skip_special_tokens")? { Model::token_bytes } else { Model::token_spelling };
+        let with_controls = !fields.flag("skip_special_tokens")?;
+        let spell = if with_controls { Model::token_spelling } else { Model::token_bytes };
         match tokens.iter().find(|&&token| token >= vocabulary) {
             Some(&token) => {
                 Err(ApiError::bad_field("tokens", InputError::UnknownToken { token, vocabulary }))
             }
             None => {
-                let spellings = || tokens.iter().map(|&token| spell(model, token));
-                charge.add(spellings().map(|bytes| bytes.len()).sum())?;
-                Ok(spellings().flatten().collect::<Vec<u8>>())
+                charge.add(tokens.iter().map(|&token| spell(model, token).len()).sum())?;
+                Ok(model.spell_text(&tokens, with_controls))
             }
         }
     })

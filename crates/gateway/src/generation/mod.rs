@@ -1,6 +1,7 @@
 //! One choice of an answer, as pieces that are never taken back.
 
 mod checked;
+mod echo;
 mod order;
 mod scores;
 mod stems;
@@ -69,6 +70,7 @@ impl Generation {
         // As with OpenAI, a prompt counts once however many choices it has.
         writer.count_prompt(if choice.is_multiple_of(order.n) { prompt.len() as u32 } else { 0 });
         if order.echo {
+            writer.begin_with(echo::Echo::new(caller.model(), prompt, order.text_of(choice)));
             // Nothing comes before the first token, so it has no score.
             let unscored = if order.scores_prompt() { &prompt[..1] } else { prompt };
             unscored.iter().for_each(|&token| writer.echo(token, None));

@@ -25,6 +25,8 @@ pub struct Order {
     pub logprobs: Option<usize>,
     /// Whether the prompt comes back first. With `logprobs` it is scored.
     pub echo: bool,
+    /// For an echo, each of the prompts that came as a text.
+    pub texts: Vec<Option<String>>,
     /// Whether a second chain is to confirm each token, if the caller has said.
     pub verify: Option<bool>,
 }
@@ -37,6 +39,10 @@ impl Order {
 
     pub(super) fn prompt_of(&self, choice: usize) -> &[u32] {
         &self.prompts[choice / self.n]
+    }
+
+    pub(super) fn text_of(&self, choice: usize) -> Option<&str> {
+        self.texts.get(choice / self.n)?.as_deref()
     }
 
     pub(super) fn sampling_of(&self, choice: usize) -> Sampling {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use relay_model::{AnswerReader, Digest, Logprobs, Model, Parts, Pick, Utf8Stream};
 
+use super::echo::Echo;
 use super::order::Order;
 use super::stop::StopFilter;
 use crate::unverified::Unverified;
@@ -92,6 +93,7 @@ pub struct Writer {
     utf8: Utf8Stream,
     reader: AnswerReader,
     stop: StopFilter,
+    echo: Echo,
     /// Echoed prompt, which goes out with the next piece.
     echoed: Piece,
     /// The characters that the tokens so far have made.
@@ -112,6 +114,7 @@ impl Writer {
             utf8: Utf8Stream::default(),
             reader: AnswerReader::new(order.format.clone()),
             stop: StopFilter::new(order.stops.clone()),
+            echo: Echo::default(),
             echoed: Piece::default(),
             offset: 0,
             usage: Usage::default(),
@@ -136,11 +139,19 @@ impl Writer {
         self.has_prefilled = true;
     }
 
-    /// Adds a token of the prompt. Stop strings do not apply to it.
+    /// Adds the prompt's text. Stop strings do not apply to it.
+    pub fn begin_with(&mut self, echo: Echo) {
+        self.offset = echo.text().chars().count();
+        self.echoed.parts.text = echo.text().into();
+        self.echo = echo;
+    }
+
+    /// Adds a token of that prompt.
     pub fn echo(&mut self, id: u32, logprobs: Option<Logprobs>) {
-        let token = self.place(id, logprobs);
-        self.echoed.parts.append(self.reader.push(&self.model, id));
-        self.echoed.tokens.push(token);
+        // The answer may finish a character that the prompt has begun.
+        self.utf8.push(&self.model.token_bytes(id));
+        self.reader.push(&self.model, id);
+        self.echoed.tokens.push(Token { id, offset: self.echo.place(&self.model, id), logprobs });
     }
 
     /// Adds a generated token, with the sampler's `pick` if the gateway chose it. `digest` is the session's so far.
@@ -148,12 +159,18 @@ impl Writer {
         let is_end_token = self.model.info().end_tokens.contains(&id);
         let (logprobs, is_last) = pick.map_or((None, false), |pick| (pick.logprobs, pick.is_last));
         let (token, was_thinking) = (self.place(id, logprobs), self.reader.is_thinking());
+        let is_unread = self.reader.passes_over(&self.model, id);
         let parts = self.reader.push(&self.model, id);
         self.usage.thought += u32::from(was_thinking || self.reader.is_thinking());
         self.usage.generated += 1;
         self.is_complete = is_last || is_end_token && !self.ignore_eos;
 
         let mut piece = self.until_stop(parts);
+        // An answer that ends by itself keeps that reason, though its end token is among the stop strings.
+        if is_unread && !was_thinking && !self.is_complete && !self.has_calls {
+            piece.parts.text +=
+                &self.stop.push_control(&String::from_utf8_lossy(&self.model.token_spelling(id)));
+        }
         piece.tokens.push(token);
         if is_last || self.stop.found().is_some() {
             piece.append(self.finish(digest));

@@ -44,12 +44,21 @@ impl AnswerReader {
 
     /// Takes the answer's next token, and gives what is now sure.
     pub fn push(&mut self, model: &Model, token: u32) -> Parts {
-        let spelling = model.token_spelling(token);
-        let is_markup = self.expects_markup()
-            && !model.info().end_tokens.contains(&token)
-            && str::from_utf8(&spelling).is_ok_and(|spelling| self.format.mentions(spelling));
-        let text = self.utf8.push(&if is_markup { spelling } else { model.token_bytes(token) });
+        let spell = if self.is_markup(model, token) { Model::token_spelling } else { Model::token_bytes };
+        let text = self.utf8.push(&spell(model, token));
         self.read(&text)
+    }
+
+    /// Whether this next `token` is a control token that is neither text nor markup.
+    pub fn passes_over(&self, model: &Model, token: u32) -> bool {
+        model.token_bytes(token).is_empty() && !self.is_markup(model, token)
+    }
+
+    fn is_markup(&self, model: &Model, token: u32) -> bool {
+        self.expects_markup()
+            && !model.info().end_tokens.contains(&token)
+            && str::from_utf8(&model.token_spelling(token))
+                .is_ok_and(|spelling| self.format.mentions(spelling))
     }
 
     /// Whether the tokens so far end within thoughts.
