@@ -157,6 +157,8 @@ def test_scoring_a_prompt_takes_a_few_batches_and_not_one_for_each_token(swarm):
         {"repetition_penalty": 3},
         {"logit_bias": {"65": 5, "66": -100}},
         {"min_p": 0.3},
+        {"min_p": 0.3, "temperature_last": True},
+        {"repetition_penalty": 3, "repetition_penalty_range": 8},
         {"top_k": 3},
     ],
     ids=str,

@@ -8,7 +8,7 @@ import time
 
 from connection import field, sized, take_varint, varint
 
-WIRE, KAD = "/relay-chain/1.3", "/relay-chain/kad/1"
+WIRE, KAD = "/relay-chain/1.4", "/relay-chain/kad/1"
 HOP, AUTONAT = "/libp2p/circuit/relay/0.2.0/hop", "/libp2p/autonat/1.0.0"
 PING, PONG, GOSSIP, SPEC, STATUS, CLOSE, SUBSCRIBE, UNSUBSCRIBE, INPUTS, OUTPUTS = 0, 1, 5, 6, 7, 9, 10, 11, 12, 13
 STARVING, KNOWN_ANSWER_TEST, FILLER = 14, 16, 18

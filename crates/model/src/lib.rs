@@ -47,6 +47,7 @@ mod intervention;
 mod known_answer;
 mod model;
 mod needs;
+mod packed_sampling;
 mod page;
 mod part;
 mod random;

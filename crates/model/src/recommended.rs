@@ -22,6 +22,12 @@ const UNSUPPORTED_FIELDS: &[(&str, Option<f64>)] = &[
 const UNSUPPORTED_KEYS: &[(&str, Option<f64>)] =
     &[("general.sampling.mirostat", Some(0.0)), ("general.sampling.xtc_probability", Some(0.0))];
 
+const SEQUENCE: &str = "general.sampling.sequence";
+/// llama.cpp's usual sequence, without the steps that are off unless a request turns them on.
+const STEPS: [&str; 5] = ["penalties", "topk", "topp", "minp", "temperature"];
+/// How many of the last tokens its penalty counts.
+pub const LLAMA_CPP_RANGE: u32 = 64;
+
 /// Refuses a `generation_config.json` that asks for a way of picking tokens that we lack.
 pub fn check_generation_config(json: &Value) -> Result<(), String> {
     check(json, UNSUPPORTED_FIELDS)
@@ -29,7 +35,27 @@ pub fn check_generation_config(json: &Value) -> Result<(), String> {
 
 /// The same for a GGUF file.
 pub fn check_gguf(metadata: &Value) -> Result<(), String> {
+    let (steps, cuts) = (steps(metadata), |step: &&str| ["topp", "minp"].contains(step));
+    let steps = Vec::from_iter(steps.iter().map(String::as_str));
+    let ranks = steps.iter().filter_map(|step| STEPS[..4].iter().position(|known| known == step));
+    let sides = steps.split(|&step| step == "temperature").filter(|side| side.iter().any(cuts));
+    if !ranks.is_sorted() || sides.count() > 1 || steps.contains(&"infill") {
+        check(metadata, &[(SEQUENCE, None)])?;
+    }
     check(metadata, UNSUPPORTED_KEYS)
+}
+
+/// The steps by which llama.cpp samples from a GGUF file, in their order.
+fn steps(metadata: &Value) -> Vec<String> {
+    let Some(sequence) = metadata[SEQUENCE].as_str().filter(|it| !it.is_empty()) else {
+        return STEPS.map(Into::into).into();
+    };
+    let step = |name: &str| match name.trim().to_lowercase().replace(['_', '-'], "").as_str() {
+        "temp" => "temperature".into(),
+        "nucleus" => "topp".into(),
+        name => name.into(),
+    };
+    sequence.split(';').map(step).collect()
 }
 
 fn check(json: &Value, settings: &[(&str, Option<f64>)]) -> Result<(), String> {
@@ -56,9 +82,28 @@ pub fn in_generation_config(json: &Value) -> Option<Sampling> {
 
 /// Those of a GGUF file. Its publisher tried it with llama.cpp, so what it leaves out has llama.cpp's default.
 pub fn in_gguf(metadata: &Value) -> Sampling {
-    let names = ["temp", "top_k", "top_p", "min_p", "penalty_repeat"];
-    let found = names.map(|name| metadata[format!("general.sampling.{name}")].as_f64());
-    overlay(found, Sampling { top_k: 40, top_p: 0.95, min_p: 0.05, ..Sampling::new(0, 0.8) })
+    let (steps, number) =
+        (steps(metadata), |name: &str| metadata[format!("general.sampling.{name}")].as_f64());
+    // Each with its step, and the number that it has if the file's sequence lacks that step.
+    let keys = [
+        ("temp", "temperature", 1.0),
+        ("top_k", "topk", 0.0),
+        ("top_p", "topp", 1.0),
+        ("min_p", "minp", 0.0),
+        ("penalty_repeat", "penalties", 1.0),
+    ];
+    let place = |step: &str| steps.iter().position(|it| it == step);
+    let found = keys.map(|(name, step, off)| place(step).map_or(Some(off), |_| number(name)));
+    let mut sampling =
+        overlay(found, Sampling { top_k: 40, top_p: 0.95, min_p: 0.05, ..Sampling::new(0, 0.8) });
+    sampling.temperature_last = place("temperature") > place("topp").max(place("minp"));
+    match number("penalty_last_n") {
+        Some(0.0) => sampling.repetition_penalty = 1.0,
+        _ if sampling.repetition_penalty == 1.0 => {}
+        // A negative number counts all tokens.
+        range => sampling.repetition_penalty_range = range.map_or(LLAMA_CPP_RANGE, |count| count as u32),
+    }
+    sampling
 }
 
 /// A value that no request could name is passed over.
@@ -80,6 +125,29 @@ fn overlay([temperature, top_k, top_p, min_p, penalty]: [Option<f64>; 5], usual:
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gguf_file_s_window_and_sequence_mean_what_they_do_in_llama_cpp() {
+        for (last, expected) in
+            [(json!(null), (1.5, 64)), (json!(8), (1.5, 8)), (json!(-1), (1.5, 0)), (json!(0), (1.0, 0))]
+        {
+            let it = in_gguf(
+                &json!({"general.sampling.penalty_repeat": 1.5, "general.sampling.penalty_last_n": last}),
+            );
+            assert_eq!(
+                ((it.repetition_penalty, it.repetition_penalty_range), it.temperature_last),
+                (expected, true)
+            );
+        }
+        let early = json!({SEQUENCE: "temp;dry;top-p"});
+        assert_eq!(
+            (check_gguf(&early), in_gguf(&early)),
+            (Ok(()), Sampling { top_p: 0.95, ..Sampling::new(0, 0.8) })
+        );
+        for sequence in ["top_p;top_k", "top_p;temperature;min_p"] {
+            assert!(check_gguf(&json!({SEQUENCE: sequence})).unwrap_err().contains(SEQUENCE));
+        }
+    }
 
     #[test]
     fn a_file_s_settings_go_before_the_usual_ones_unless_they_make_no_sense() {

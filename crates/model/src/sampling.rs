@@ -1,6 +1,7 @@
 //! From logits to a token.
 
 use crate::gumbel::Noise;
+use crate::packed_sampling::Packed;
 use crate::shortlist::{self, Candidate};
 use crate::{InputError, Kernels};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use std::borrow::Cow;
 ///
 /// The rules apply in the order of the fields, which is also the order of Hugging Face's transformers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
 pub struct Sampling {
     /// Picks the random stream.
     pub seed: u64,
@@ -19,6 +21,8 @@ pub struct Sampling {
     /// Divides the positive logits, and multiplies the negative ones, of all tokens so far, the prompt's too.
     /// 1 changes nothing.
     pub repetition_penalty: f32,
+    /// That penalty counts only this many of the last tokens; 0 counts all.
+    pub repetition_penalty_range: u32,
     /// Taken from the logit of each token that has been generated.
     pub presence_penalty: f32,
     /// Taken from a token's logit once for each time that it has been generated.
@@ -31,6 +35,8 @@ pub struct Sampling {
     pub top_p: f32,
     /// Of those, keeps the ones with at least this share of the likeliest token's probability; 0 keeps all.
     pub min_p: f32,
+    /// The temperature applies after top-p and min-p instead, as in llama.cpp.
+    pub temperature_last: bool,
 }
 
 /// A session's tokens so far, which the penalties depend on. It may be left empty unless
@@ -66,12 +72,14 @@ impl Sampling {
             seed,
             logit_bias: Vec::new(),
             repetition_penalty: 1.0,
+            repetition_penalty_range: 0,
             presence_penalty: 0.0,
             frequency_penalty: 0.0,
             temperature,
             top_k: 0,
             top_p: 1.0,
             min_p: 0.0,
+            temperature_last: false,
         }
     }
 
@@ -110,19 +118,21 @@ impl Sampling {
         if !self.needs_history() {
             return logits;
         }
-        let mut times_generated = vec![None::<u32>; logits.len()];
-        let tokens = (0..=position).zip(&history.tokens);
-        for (position, &token) in tokens.clone() {
-            if let Some(times) = times_generated.get_mut(token as usize) {
-                *times.get_or_insert(0) += u32::from(position >= history.prompt_len);
+        // How often each token has been generated, and how many tokens have followed it since it last came.
+        let mut uses = vec![None::<(u32, u32)>; logits.len()];
+        let tokens = &history.tokens[..history.tokens.len().min((position as usize).saturating_add(1))];
+        for (at, &token) in tokens.iter().enumerate() {
+            if let Some((times, age)) = uses.get_mut(token as usize).map(Option::get_or_insert_default) {
+                *times += u32::from(at >= history.prompt_len as usize);
+                *age = (tokens.len() - 1 - at) as u32;
             }
         }
-        for (_, &token) in tokens {
-            let Some(times) = times_generated.get_mut(token as usize).and_then(Option::take) else {
+        for &token in tokens {
+            let Some((times, age)) = uses.get_mut(token as usize).and_then(Option::take) else {
                 continue;
             };
             let logit = &mut logits.to_mut()[token as usize];
-            *logit = self.penalise(*logit, times);
+            *logit = self.penalise(*logit, times, age);
         }
         logits
     }
@@ -135,13 +145,15 @@ impl Sampling {
             return logit;
         }
         let generated = &history.tokens[history.prompt_len as usize..];
-        self.penalise(logit, generated.iter().filter(|&&other| other == token).count() as u32)
+        let age = history.tokens.iter().rev().take_while(|&&other| other != token).count() as u32;
+        self.penalise(logit, generated.iter().filter(|&&other| other == token).count() as u32, age)
     }
 
-    /// For a token of the session, which has been generated so many `times`.
-    fn penalise(&self, logit: f32, times: u32) -> f32 {
-        let logit =
-            if logit > 0.0 { logit / self.repetition_penalty } else { logit * self.repetition_penalty };
+    /// For a token of the session, which has been generated so many `times`, and last came `age` tokens before the latest.
+    fn penalise(&self, logit: f32, times: u32, age: u32) -> f32 {
+        let penalty =
+            if (1..=age).contains(&self.repetition_penalty_range) { 1.0 } else { self.repetition_penalty };
+        let logit = if logit > 0.0 { logit / penalty } else { logit * penalty };
         if times > 0 {
             logit - (self.presence_penalty + self.frequency_penalty * times as f32)
         } else {
@@ -156,20 +168,31 @@ impl Sampling {
             return likeliest;
         }
         let noise = Noise::new(self.seed, position);
-        // The likeliest token's weight is 1.
-        let is_likely = |&(_, weight): &(u32, f32)| weight >= self.min_p || self.min_p.is_nan();
-        let drawn = match self.shortlist(logits, peak) {
-            Some(kept) => noise.race(kept.iter().map(|it| (it.token, it.weight)).filter(is_likely)),
-            None => noise.race((0..).zip(self.weights(logits.iter().copied(), peak)).filter(is_likely)),
+        let drawn = if self.temperature_last {
+            let kept = Vec::from_iter(self.candidates(logits, peak, 1.0).map(|(token, _)| token));
+            let weights = weights(kept.iter().map(|&token| logits[token as usize]), peak, self.temperature);
+            noise.race(kept.into_iter().zip(weights))
+        } else {
+            noise.race(self.candidates(logits, peak, self.temperature))
         };
         drawn.unwrap_or(likeliest)
     }
 
+    /// The tokens that top-k, top-p and min-p keep at this `temperature`, with their weights. The likeliest token's is 1.
+    fn candidates(&self, logits: &[f32], peak: f32, temperature: f32) -> impl Iterator<Item = (u32, f32)> {
+        let (few, all) = match self.shortlist(logits, peak, temperature) {
+            Some(few) => (few, Vec::new()),
+            None => (Vec::new(), weights(logits.iter().copied(), peak, temperature)),
+        };
+        let kept = few.into_iter().map(|it| (it.token, it.weight)).chain((0..).zip(all));
+        kept.filter(|&(_, weight)| weight >= self.min_p || self.min_p.is_nan())
+    }
+
     /// The tokens within the top k, and then within the top p. `None` if neither is asked for.
-    fn shortlist(&self, logits: &[f32], peak: f32) -> Option<Vec<Candidate>> {
+    fn shortlist(&self, logits: &[f32], peak: f32, temperature: f32) -> Option<Vec<Candidate>> {
         if self.top_k > 0 {
             let mut kept = shortlist::top_k(logits, self.top_k as usize);
-            let weights = self.weights(kept.iter().map(|it| it.logit), peak);
+            let weights = weights(kept.iter().map(|it| it.logit), peak, temperature);
             kept.iter_mut().zip(weights).for_each(|(it, weight)| it.weight = weight);
             return Some(if self.top_p < 1.0 {
                 shortlist::top_p(kept.into_iter(), self.top_p)
@@ -178,7 +201,7 @@ impl Sampling {
             });
         }
         (self.top_p < 1.0).then(|| {
-            let weights = self.weights(logits.iter().copied(), peak);
+            let weights = weights(logits.iter().copied(), peak, temperature);
             let all = logits.iter().zip(&weights).enumerate().map(|(token, (logit, &weight))| Candidate {
                 token: token as u32,
                 logit: logit.max(f32::NEG_INFINITY),
@@ -188,16 +211,15 @@ impl Sampling {
         })
     }
 
-    fn weights(&self, logits: impl Iterator<Item = f32>, peak: f32) -> Vec<f32> {
-        let mut weights =
-            Vec::from_iter(logits.map(|logit| ((logit - peak) / self.temperature).max(f32::MIN)));
-        Kernels::best().exp(&mut weights);
-        weights
-    }
-
     pub(crate) fn is_greedy(&self) -> bool {
         self.temperature <= 0.0 || self.temperature.is_nan()
     }
+}
+
+fn weights(logits: impl Iterator<Item = f32>, peak: f32, temperature: f32) -> Vec<f32> {
+    let mut weights = Vec::from_iter(logits.map(|logit| ((logit - peak) / temperature).max(f32::MIN)));
+    Kernels::best().exp(&mut weights);
+    weights
 }
 
 /// The first token with the greatest logit, and that logit.

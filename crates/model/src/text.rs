@@ -2,9 +2,10 @@
 
 use crate::controls::Controls;
 use crate::encoder::{Encoder, Reading};
-use crate::{ChatTemplate, InputError, Sampling, tokenizer};
+use crate::{ChatTemplate, InputError, Sampling, recommended, tokenizer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::OnceLock;
 use tokenizers::{Encoding, Token, Tokenizer};
 
@@ -62,17 +63,39 @@ impl TextSettings {
         TextSettings { chat_template: self.chat_template.or(usual), ..self }
     }
 
-    /// The first chat token follows only if there is one. So other checkpoints keep the identity that they had before
-    /// it was known, and their fetched weights stay good.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("the settings are plain data");
+    /// The first chat token follows only if there is one, and five bytes about sampling only if those are not the
+    /// [presumed](Self::presumed_rules) ones. So other checkpoints keep the identity that they had before these were known,
+    /// and their fetched weights stay good.
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        let take =
+            |it: &mut Sampling| (take(&mut it.repetition_penalty_range), take(&mut it.temperature_last));
+        let rules = self.sampling.as_mut().map(take).filter(|&rules| rules != self.presumed_rules());
+        let mut bytes = postcard::to_stdvec(&self).expect("the settings are plain data");
         bytes.extend(self.first_chat_token.into_iter().flat_map(u32::to_le_bytes));
+        if let Some((range, is_last)) = rules {
+            bytes.extend(range.to_le_bytes().into_iter().chain([is_last.into()]));
+        }
         bytes
     }
 
     pub fn from_bytes(bytes: &[u8]) -> postcard::Result<TextSettings> {
-        let (settings, rest) = postcard::take_from_bytes(bytes)?;
+        let (mut settings, rest): (TextSettings, _) = postcard::take_from_bytes(bytes)?;
+        let (rest, rules) = match rest.split_last_chunk::<5>() {
+            Some((rest, [range @ .., is_last])) => (rest, (u32::from_le_bytes(*range), *is_last != 0)),
+            None => (rest, settings.presumed_rules()),
+        };
+        if let Some(sampling) = &mut settings.sampling {
+            (sampling.repetition_penalty_range, sampling.temperature_last) = rules;
+        }
         Ok(TextSettings { first_chat_token: rest.first_chunk().copied().map(u32::from_le_bytes), ..settings })
+    }
+
+    /// The penalty's range, and whether the temperature is last: llama.cpp's for a tokenizer that begins as those
+    /// do which we make of GGUF files, and else transformers'.
+    fn presumed_rules(&self) -> (u32, bool) {
+        let is_gguf = self.tokenizer.as_ref().is_some_and(|json| json.starts_with(r#"{"normalizer":"#));
+        let has_penalty = self.sampling.as_ref().is_some_and(|it| it.repetition_penalty != 1.0);
+        (if is_gguf && has_penalty { recommended::LLAMA_CPP_RANGE } else { 0 }, is_gguf)
     }
 }
 

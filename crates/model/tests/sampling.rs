@@ -61,6 +61,19 @@ fn a_bias_is_added_to_its_tokens_logit() {
 }
 
 #[test]
+fn a_temperature_that_comes_last_changes_the_odds_and_not_what_is_kept() {
+    let last = Sampling { temperature_last: true, ..Sampling::new(4, 0.5) };
+    assert_draws(Sampling { min_p: 0.4, ..last.clone() }, [0.0, 0.16, 0.04, 0.09]);
+    assert_draws(Sampling { top_p: 0.8, ..last }, [0.0, 0.16, 0.04, 0.09]);
+}
+
+#[test]
+fn the_repetition_penalty_counts_only_its_range() {
+    let sampling = Sampling { repetition_penalty: 2.0, repetition_penalty_range: 2, ..Sampling::new(6, 1.0) };
+    assert_draws_after(&History::of_prompt(&[1, 0, 2, 1]), sampling, [0.1, 0.16, 0.04, 0.3]);
+}
+
+#[test]
 fn only_the_repetition_penalty_counts_the_prompt() {
     let history = History { tokens: vec![0, 1, 1, 2], prompt_len: 1 };
     let plain = Sampling::new(6, 1.0);

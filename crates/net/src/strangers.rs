@@ -59,7 +59,7 @@ pub(crate) struct Provisional {
 /// What becomes of a [`Provisional`] session whose swarm has turned out to be public.
 pub(crate) enum Outcome {
     /// It starts again, verified.
-    Restart { request: Request, waited: Duration, is_stalled: bool },
+    Restart { request: Box<Request>, waited: Duration, is_stalled: bool },
     /// Its answer has begun, so its user is told that these blocks are unverified.
     Tell(Span),
 }
@@ -101,7 +101,9 @@ impl Provisional {
     pub fn end(self) -> Outcome {
         let Provisional { request, blocks, asked, waited, is_stalled } = self;
         match request {
-            Some(request) => Outcome::Restart { request, waited: waited + asked.elapsed(), is_stalled },
+            Some(request) => {
+                Outcome::Restart { request: request.into(), waited: waited + asked.elapsed(), is_stalled }
+            }
             None => Outcome::Tell(blocks),
         }
     }

@@ -27,8 +27,16 @@ pub async fn retrieve(
 }
 
 fn describe(model: &Model) -> Value {
-    let Sampling { temperature, top_k, top_p, min_p, repetition_penalty, .. } =
-        order::default_sampling(model);
+    let Sampling {
+        temperature,
+        top_k,
+        top_p,
+        min_p,
+        repetition_penalty,
+        repetition_penalty_range,
+        temperature_last,
+        ..
+    } = order::default_sampling(model);
     let model = model.info();
     json!({
         "id": model.name,
@@ -37,6 +45,7 @@ fn describe(model: &Model) -> Value {
         "context_length": model.context, "blocks": model.blocks, "width": model.width, "vocabulary": model.vocabulary,
         "default_sampling": {
             "temperature": temperature, "top_k": top_k, "top_p": top_p, "min_p": min_p, "repetition_penalty": repetition_penalty,
+            "repetition_penalty_range": repetition_penalty_range, "temperature_last": temperature_last,
         },
     })
 }

@@ -278,6 +278,9 @@ fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
         repetition_penalty: fields
             .within("repetition_penalty", 0.01..=100.0)?
             .unwrap_or(usual.repetition_penalty),
+        repetition_penalty_range: fields
+            .take("repetition_penalty_range")?
+            .unwrap_or(usual.repetition_penalty_range),
         presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
         frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
         temperature: usual.temperature,
@@ -287,6 +290,7 @@ fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
             .map_or(usual.top_k, |count| count.max(0) as u32),
         top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(usual.top_p),
         min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(usual.min_p),
+        temperature_last: fields.take("temperature_last")?.unwrap_or(usual.temperature_last),
     };
     if sampling.logit_bias.iter().any(|(_, bias)| bias.abs() > 100.0) {
         return Err(ApiError::bad_field("logit_bias", "give biases from -100 to 100"));

@@ -167,6 +167,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn sampling_settings_are_stored_whole_and_the_usual_ones_in_the_bytes_of_earlier_releases() {
+        for (last, added) in [(64, &[][..]), (8, &[8, 0, 0, 0, 1])] {
+            let metadata = json!({
+                "tokenizer.ggml.model": "llama", "tokenizer.ggml.tokens": ["a", "<s>"], "general.sampling.penalty_repeat": 1.5,
+                "general.sampling.penalty_last_n": last,
+            });
+            let settings = Vocabulary::read(&metadata).unwrap().settings().unwrap();
+            let (sampling, bytes) = (settings.sampling.clone(), settings.into_bytes());
+            let [temperature, top_p, min_p] = [0.8, 0.95, 0.05].map(f32::to_le_bytes);
+            assert!(
+                bytes.ends_with(&[&temperature[..], &[40], &top_p, &min_p, &[1, 0, 0, 0], added].concat())
+            );
+            let stored = TextSettings::from_bytes(&bytes).unwrap();
+            assert_eq!((stored.sampling, stored.first_chat_token), (sampling, Some(1)));
+        }
+    }
+
+    #[test]
     fn sentence_piece_has_the_first_and_the_end_token_of_llama_cpp_unless_the_file_names_others() {
         let read = |metadata: &Value| {
             let vocabulary = Vocabulary::read(metadata).unwrap();

@@ -57,14 +57,14 @@ impl Contents {
     pub fn import(self) -> Result<(Manifest, Vec<Vec<Extent>>), String> {
         let Contents { config, draft_blocks, end_tokens, text, mut tensors } = self;
         let mut manifest = Manifest { config, end_tokens, listings: Vec::new() };
-        let mut parts = Vec::new();
+        let (mut parts, mut text) = (Vec::new(), text.into_bytes());
         for part in manifest.parts() {
             let (mut encodings, mut extents) = (Vec::new(), Vec::new());
             for tensor in part.tensors(&manifest.config) {
                 encodings.push(tensors.take(part, &tensor, &mut extents)?);
             }
             if part == Part::Ends {
-                extents.push(Extent::Memory(text.to_bytes()));
+                extents.push(Extent::Memory(std::mem::take(&mut text)));
             }
             let bytes = extents.iter().map(Extent::length).sum();
             manifest.listings.push(Listing { encodings, bytes, hashes: Vec::new() });

@@ -28,6 +28,8 @@ struct Line {
     logit_bias: BTreeMap<u32, f32>,
     repetition_penalty: Option<f32>,
     #[serde(default)]
+    repetition_penalty_range: u32,
+    #[serde(default)]
     presence_penalty: f32,
     #[serde(default)]
     frequency_penalty: f32,
@@ -38,6 +40,8 @@ struct Line {
     top_p: Option<f32>,
     #[serde(default)]
     min_p: f32,
+    #[serde(default)]
+    temperature_last: bool,
     #[serde(default)]
     ignore_eos: bool,
     #[serde(default)]
@@ -227,12 +231,14 @@ impl Line {
             seed,
             logit_bias: self.logit_bias.clone().into_iter().collect(),
             repetition_penalty: self.repetition_penalty.unwrap_or(1.0),
+            repetition_penalty_range: self.repetition_penalty_range,
             presence_penalty,
             frequency_penalty,
             temperature,
             top_k,
             top_p: self.top_p.unwrap_or(1.0),
             min_p,
+            temperature_last: self.temperature_last,
         }
     }
 }

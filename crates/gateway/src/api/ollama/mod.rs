@@ -123,9 +123,15 @@ fn unfold_options(fields: &mut Fields) -> Result<Vec<String>, ApiError> {
     Ok(names)
 }
 
-/// Our penalties count every token, however far back. Ollama's can be turned off, or kept to the last few.
+/// Our penalties count every token, unless the model's file names a range. Ollama's can be turned off, or kept to the last few.
 fn limit_penalties(fields: &mut Fields, order: &mut Order) -> Result<(), ApiError> {
-    let (window, sampling) = (fields.take::<i64>("repeat_last_n")?.unwrap_or(-1), &mut order.sampling);
+    let sampling = &mut order.sampling;
+    let range = i64::from(sampling.repetition_penalty_range);
+    let other = fields.take::<i64>("repeat_last_n")?.filter(|&window| window == 0 || window != range);
+    if other.is_some() {
+        sampling.repetition_penalty_range = 0;
+    }
+    let window = other.unwrap_or(-1);
     let penalties =
         (&mut sampling.repetition_penalty, &mut sampling.presence_penalty, &mut sampling.frequency_penalty);
     if window == 0 {
