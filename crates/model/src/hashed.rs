@@ -66,8 +66,11 @@ pub fn embed(token: u32) -> [f32; WIDTH] {
     spread(random::bits(2, token.into()))
 }
 
-/// Logits whose only peak is the greedy token.
+/// Logits whose only peak is the greedy token. As in a real model, they are finite only if the activation is.
 pub fn logits(activation: &[f32]) -> Vec<f32> {
+    if NotFinite::check(activation).is_err() {
+        return vec![f32::NAN; VOCABULARY as usize];
+    }
     let peak = sample(activation, &Sampling::default(), 0);
     (0..VOCABULARY).map(|token| f32::from(token == peak)).collect()
 }

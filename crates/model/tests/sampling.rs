@@ -203,3 +203,13 @@ fn both_models_sample_by_seed_temperature_and_position() {
         );
     }
 }
+
+#[test]
+fn the_hashed_model_picks_no_token_from_a_nan_whatever_the_settings() {
+    let (model, plain) = (Model::open(&"hashed:1".parse().unwrap()).unwrap(), Sampling::default());
+    let biased = Sampling { logit_bias: vec![(35, 1.0)], ..plain.clone() };
+    for sampling in [biased, Sampling { presence_penalty: 1.0, ..plain.clone() }, plain] {
+        assert!(model.sample(&[1.0; 4], &sampling, 0, NO_HISTORY).is_ok());
+        assert!(model.sample(&[1.0, f32::NAN, 1.0, 1.0], &sampling, 0, NO_HISTORY).is_err());
+    }
+}
