@@ -1,7 +1,7 @@
 """A chat's prompt is the one that transformers makes, token for token.
 
 The templates here are made up, each with the habits of a family. To try published ones as well, put their `.jinja` files
-into a folder, and name it in CHAT_TEMPLATES.
+into a folder, and name it in CHAT_TEMPLATES. One that drops a part, such as the tools, then differs by design.
 """
 
 import itertools
@@ -224,3 +224,9 @@ def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_templat
     full.save(str(model / "tokenizer.json"))
     opening, table, end = map(full.token_to_id, ["<tool>", "<table>", "<|end|>"])
     assert ours(model, [{"messages": [said("tool", text + "<table>")]}]) == [[opening, *plain.encode(text).ids, table, end]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-kimi-gets-tools-as-json.md")
+def test_kimi_is_given_its_tools_as_typescript(tmp_path):
+    model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
+    assert "city: string" in spell(ours(model, [CHATS["tools"]])[0])
