@@ -27,6 +27,7 @@ mod blocks;
 mod cache;
 mod chat;
 mod checkpoint;
+mod controls;
 mod decimal;
 #[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
 mod decoder;
@@ -47,6 +48,7 @@ mod intervention;
 mod known_answer;
 mod model;
 mod needs;
+mod packed_sampling;
 mod page;
 mod part;
 mod random;

@@ -1,8 +1,12 @@
 //! Between text and tokens.
 
-use crate::encoder::Encoder;
-use crate::{ChatTemplate, InputError, Sampling, tokenizer};
+use crate::controls::Controls;
+use crate::encoder::{Encoder, Reading};
+use crate::{ChatTemplate, InputError, Sampling, recommended, tokenizer};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::OnceLock;
 use tokenizers::{Encoding, Token, Tokenizer};
 
 /// In bytes. The longest real ones have about a thousand, and each is copied wherever it is read or written.
@@ -59,17 +63,39 @@ impl TextSettings {
         TextSettings { chat_template: self.chat_template.or(usual), ..self }
     }
 
-    /// The first chat token follows only if there is one. So other checkpoints keep the identity that they had before
-    /// it was known, and their fetched weights stay good.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("the settings are plain data");
+    /// The first chat token follows only if there is one, and five bytes about sampling only if those are not the
+    /// [presumed](Self::presumed_rules) ones. So other checkpoints keep the identity that they had before these were known,
+    /// and their fetched weights stay good.
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        let take =
+            |it: &mut Sampling| (take(&mut it.repetition_penalty_range), take(&mut it.temperature_last));
+        let rules = self.sampling.as_mut().map(take).filter(|&rules| rules != self.presumed_rules());
+        let mut bytes = postcard::to_stdvec(&self).expect("the settings are plain data");
         bytes.extend(self.first_chat_token.into_iter().flat_map(u32::to_le_bytes));
+        if let Some((range, is_last)) = rules {
+            bytes.extend(range.to_le_bytes().into_iter().chain([is_last.into()]));
+        }
         bytes
     }
 
     pub fn from_bytes(bytes: &[u8]) -> postcard::Result<TextSettings> {
-        let (settings, rest) = postcard::take_from_bytes(bytes)?;
+        let (mut settings, rest): (TextSettings, _) = postcard::take_from_bytes(bytes)?;
+        let (rest, rules) = match rest.split_last_chunk::<5>() {
+            Some((rest, [range @ .., is_last])) => (rest, (u32::from_le_bytes(*range), *is_last != 0)),
+            None => (rest, settings.presumed_rules()),
+        };
+        if let Some(sampling) = &mut settings.sampling {
+            (sampling.repetition_penalty_range, sampling.temperature_last) = rules;
+        }
         Ok(TextSettings { first_chat_token: rest.first_chunk().copied().map(u32::from_le_bytes), ..settings })
+    }
+
+    /// The penalty's range, and whether the temperature is last: llama.cpp's for a tokenizer that begins as those
+    /// do which we make of GGUF files, and else transformers'.
+    fn presumed_rules(&self) -> (u32, bool) {
+        let is_gguf = self.tokenizer.as_ref().is_some_and(|json| json.starts_with(r#"{"normalizer":"#));
+        let has_penalty = self.sampling.as_ref().is_some_and(|it| it.repetition_penalty != 1.0);
+        (if is_gguf && has_penalty { recommended::LLAMA_CPP_RANGE } else { 0 }, is_gguf)
     }
 }
 
@@ -78,7 +104,8 @@ impl TextSettings {
 pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Option<String> {
     let (Some(usual), Some(for_tools)) = (&usual, &for_tools) else { return usual.or(for_tools) };
     // Jinja drops one line break at a template's end, and one after each of these tags.
-    let [usual, for_tools] = [usual, for_tools].map(|source| source.strip_suffix('\n').unwrap_or(source));
+    let [usual, for_tools] = [usual, for_tools]
+        .map(|source| source.strip_suffix("\r\n").or(source.strip_suffix(['\n', '\r'])).unwrap_or(source));
     Some(format!("{{% if tools %}}\n{for_tools}{{%+ else %}}\n{usual}{{%+ endif %}}"))
 }
 
@@ -87,6 +114,7 @@ pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Opti
 pub struct Text {
     tokenizer: Option<(Encoder, Vocabulary)>,
     settings: TextSettings,
+    controls: OnceLock<Controls>,
 }
 
 /// What is known of a tokenizer outside its sandbox.
@@ -95,6 +123,10 @@ pub struct Vocabulary {
     spellings: Vec<Spelling>,
     /// What it puts before every text.
     opening: Vec<u32>,
+    /// Whether it also puts a space there, as SentencePiece does.
+    adds_space: bool,
+    /// Its added tokens in the order of their ids, each with whether it is special.
+    added: Vec<(String, bool)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,8 +144,14 @@ impl Text {
         {
             return Err(format!("its chat template has over {LONGEST_TEMPLATE} bytes").into());
         }
-        let Some(json) = settings.tokenizer.take() else { return Ok(Text { tokenizer: None, settings }) };
-        Ok(Text { tokenizer: Some(Encoder::load(json, vocabulary)?), settings })
+        let tokenizer = settings.tokenizer.take().map(|json| Encoder::load(json, vocabulary)).transpose()?;
+        Ok(Text { tokenizer, settings, controls: OnceLock::new() })
+    }
+
+    pub fn controls(&self) -> &Controls {
+        let added = self.tokenizer.as_ref().map_or(&[][..], |(_, vocabulary)| &vocabulary.added);
+        self.controls
+            .get_or_init(|| Controls::new(added, self.settings.chat_template.as_deref().unwrap_or_default()))
     }
 
     pub fn recommended_sampling(&self) -> Option<&Sampling> {
@@ -121,21 +159,19 @@ impl Text {
     }
 
     /// The tokens of what the chat template wrote. The model goes on from there, so no end token is added.
-    pub fn encode_chat(&self, text: &str, most: usize) -> Result<Vec<u32>, InputError> {
+    pub fn encode_chat(&self, text: &str, wedge: &str, most: usize) -> Result<Vec<u32>, InputError> {
         let TextSettings { chat_template, first_chat_token, bos_token, .. } = &self.settings;
-        let mut tokens = self.tokens(text, false, most)?;
+        let mut tokens = self.parted_tokens(text, wedge, most)?;
         let opening = match chat_template {
             Some(_) => Vec::from_iter(*first_chat_token),
-            None => {
-                self.tokenizer.as_ref().map(|(_, vocabulary)| vocabulary.opening.clone()).unwrap_or_default()
-            }
+            None => self.opening().into(),
         };
         if tokens.is_empty() || tokens.starts_with(&opening) {
             return Ok(tokens);
         }
         // The template may have spelt out a first token that the tokenizer takes for ordinary text.
         if let Some(rest) = text.strip_prefix(bos_token).filter(|_| !bos_token.is_empty()) {
-            tokens = self.tokens(rest, false, most)?;
+            tokens = self.parted_tokens(rest, wedge, most)?;
         }
         Ok([opening, tokens].concat())
     }
@@ -176,6 +212,18 @@ impl Text {
         )
     }
 
+    /// What the tokenizer puts before every text.
+    pub fn opening(&self) -> &[u32] {
+        self.tokenizer.as_ref().map_or(&[], |(_, vocabulary)| &vocabulary.opening)
+    }
+
+    pub fn decode(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
+        let adds_space = self.tokenizer.as_ref().is_some_and(|(_, vocabulary)| vocabulary.adds_space);
+        let mut bytes = tokens.iter().flat_map(|&token| self.spell(token, with_controls)).peekable();
+        bytes.next_if(|&byte| adds_space && byte == b' ');
+        bytes.collect()
+    }
+
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
         self.spell(token, false)
     }
@@ -193,8 +241,21 @@ impl Text {
     }
 
     pub fn tokens(&self, text: &str, with_start: bool, most: usize) -> Result<Vec<u32>, InputError> {
+        self.read(text, if with_start { Reading::Whole } else { Reading::Bare }, most)
+    }
+
+    /// For a text in which control tokens may have been [parted](Controls::part).
+    pub fn parted_tokens(&self, text: &str, wedge: &str, most: usize) -> Result<Vec<u32>, InputError> {
+        self.read(
+            text,
+            if text.contains(wedge) { Reading::Parted(wedge.into()) } else { Reading::Bare },
+            most,
+        )
+    }
+
+    fn read(&self, text: &str, reading: Reading, most: usize) -> Result<Vec<u32>, InputError> {
         match &self.tokenizer {
-            Some((encoder, _)) => encoder.encode(text, with_start, most),
+            Some((encoder, _)) => encoder.encode(text, reading, most),
             None if text.len() > most => Err(InputError::too_many_tokens(most)),
             None => Ok(text.bytes().map(u32::from).collect()),
         }
@@ -236,9 +297,13 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
 
     let text = Encoding::from_tokens(vec![Token::new(0, String::new(), (0, 0))], 0);
     let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
-    let added = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
-    let opening = whole.get_ids().iter().copied().take(added).collect();
-    Ok((tokenizer, Vocabulary { spellings, opening }))
+    let count = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
+    let opening = whole.get_ids().iter().copied().take(count).collect();
+    let steps = serde_json::to_string(&(tokenizer.get_normalizer(), tokenizer.get_pre_tokenizer()))?;
+    let spacers = [r#""prepend":"▁""#, r#""▁","prepend_scheme":"first""#, r#""▁","prepend_scheme":"always""#];
+    let adds_space = spacers.iter().any(|step| steps.contains(step));
+    let added = BTreeMap::from_iter(added).into_values().map(|it| (it.content, it.special)).collect();
+    Ok((tokenizer, Vocabulary { spellings, opening, adds_space, added }))
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.

@@ -11,10 +11,13 @@ mod message;
 pub(crate) mod parameter;
 mod prefix;
 mod probe;
+mod python;
 mod reader;
+mod results;
 mod template;
 mod thought_budget;
 mod thoughts;
+mod turn;
 
 use crate::{InputError, Model};
 use serde::Deserialize;
@@ -27,9 +30,10 @@ pub(crate) use jinja::Jinja;
 pub(crate) use json::{Json, take_written};
 pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
-use message::{CallShape, ID_STEM, LONGEST_NAME};
+use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
+use results::number_calls;
 pub use template::ChatTemplate;
 pub use thought_budget::ThoughtBudget;
 pub(crate) use thoughts::{Start, ThoughtFormat};
@@ -88,13 +92,50 @@ impl Chat {
         Some(self.prompt_by(model, &template)).filter(|_| !template.was_cut_short.get())
     }
 
+    /// The same as [`prompt`](Self::prompt), for messages that follow the tokens of an `earlier` prompt and its answer.
+    pub fn prompt_after(
+        &self,
+        model: &Model,
+        earlier: &[u32],
+    ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
+        // What the template writes after a made-up answer closes the real one, and repeats no opening.
+        let (mut chat, wedge) = self.with_controls_parted(model);
+        let mark = String::from_iter(wedge.chars().rev());
+        chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
+        let (text, format) = chat.prompt_text(&model.chat_template())?;
+        let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
+            reason: "its template leaves out the earlier answer".into(),
+        })?;
+        let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
+        let answered = &earlier[..earlier.len() - usize::from(has_ended)];
+        Ok(([answered, &model.text().parted_tokens(rest, &wedge, model.most_tokens())?].concat(), format))
+    }
+
     fn prompt_by(
         &self,
         model: &Model,
         template: &ChatTemplate,
     ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
-        let (text, format) = self.prompt_text(template)?;
-        Ok((model.text().encode_chat(&text, model.most_tokens())?, format))
+        let (chat, wedge) = self.with_controls_parted(model);
+        let (text, format) = chat.prompt_text(template)?;
+        Ok((model.text().encode_chat(&text, &wedge, model.most_tokens())?, format))
+    }
+
+    /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
+    /// call's arguments, into which a model copies what it has read.
+    fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
+        let (mut chat, wedge, controls) =
+            (self.clone(), layout::stem_of_marks(self), model.text().controls());
+        for message in &mut chat.messages {
+            // Templates also call a result's role `ipython`, `function` or `observation`.
+            if !message.is_system() && message.role != "user" && message.role != "assistant" {
+                message.content = controls.part(&message.content, &wedge);
+            }
+            for call in &mut message.tool_calls {
+                call.arguments = controls.part(&call.spaced_arguments(), &wedge);
+            }
+        }
+        (chat, wedge)
     }
 
     /// The tools that `tool_choice` leaves.
@@ -132,16 +173,23 @@ impl Chat {
         let thoughts = ThoughtFormat::of_template(template);
         let calls = self.call_format(template, thoughts);
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
-        let renderer =
-            Renderer { chat: self, template, thoughts, calls: calls.as_ref().or(of_harmony.as_ref()) };
+        let renderer = Renderer {
+            chat: self,
+            template,
+            thoughts,
+            calls: calls.as_ref().or(of_harmony.as_ref()),
+            lacks_names: false.into(),
+        };
         let mut earlier = number_calls(earlier);
         prefix::drop_billing_lines(&mut earlier);
-        let mut text = renderer.render(&earlier)?;
-        let start = match begun {
-            Some(begun) => thoughts.resume(&mut text, begun),
-            None => thoughts.start_after(&text),
+        let (text, start) = match begun {
+            Some(begun) => renderer.resume(&earlier, begun)?,
+            None => renderer.open_turn(&earlier)?,
         };
-        Ok((text, AnswerFormat::new(self, thoughts, start, calls)))
+        let lacks_names = renderer.lacks_names.get();
+        let mut format = AnswerFormat::new(self, thoughts, start, calls);
+        format.prompt_lacks_names = lacks_names;
+        Ok((text, format))
     }
 
     /// `None` if the conversation has no tools, or if its calls are harmony's messages.
@@ -154,30 +202,9 @@ impl Chat {
     }
 }
 
-/// Gives the calls the ids `call00001`, `call00002` and so on, and each result the name of its tool. The prompt then
-/// does not depend on the random ids that a server gave out, and Mistral's templates demand ids of nine letters.
-fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
-    let mut messages = messages.to_vec();
-    let (mut count, mut calls_by_old_id) = (0, std::collections::HashMap::new());
-    for message in &mut messages {
-        for call in &mut message.tool_calls {
-            count += 1;
-            let old_id = std::mem::replace(&mut call.id, format!("{ID_STEM}{count:05}"));
-            calls_by_old_id.insert(old_id, (call.id.clone(), call.name.clone()));
-        }
-        if let Some((id, name)) = message.tool_call_id.as_ref().and_then(|id| calls_by_old_id.get(id)) {
-            (message.tool_call_id, message.name) = (Some(id.clone()), Some(name.clone()));
-        }
-    }
-    messages
-}
-
 /// `messages` and `tools`, in the shapes that transformers gives a template.
 fn template_variables(messages: &[ChatMessage], tools: &[Tool], shape: CallShape) -> Map<String, Value> {
     let messages: Value = messages.iter().map(|message| message.to_json(shape)).collect();
-    let mut variables = Map::from_iter([("messages".to_owned(), messages)]);
-    if !tools.is_empty() {
-        variables.insert("tools".into(), tools.iter().map(Tool::to_json).collect());
-    }
-    variables
+    let tools = (!tools.is_empty()).then(|| Value::from_iter(tools.iter().map(Tool::to_json)));
+    Map::from_iter([("messages".into(), messages), ("tools".into(), tools.into())])
 }
