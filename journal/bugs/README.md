@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 32
+## Open: 33
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
@@ -30,6 +30,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9h5. A cut between peers that are 800 ms apart is called `capacity`](p9h5-a-cut-between-the-most-distant-peers.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
+- [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
@@ -37,7 +38,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 334
+## Fixed: 400
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -50,6 +51,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
+- [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
+- [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
+- [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
+- [A batch hung when its gateway's machine lost power](batch-hangs-on-a-lost-gateway.md)
+- [A large batch did not stop at a hole](batch-never-stops-at-a-hole.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
 - [C3, K4. A last hop could withhold its outputs for good](c3-k4-withheld-outputs.md)
@@ -75,6 +81,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
+- [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
 - [A mistake in the tests' own network skipped them, and CI blamed the kernel](ci-a-typo-excused-a-skip.md)
 - [The gate let a listed scenario break any kind of promise, and `flapping` 730 of them](ci-any-kind-in-place-of-another.md)
 - [CI ran only two of the audit's worlds](ci-audit-hardly-run.md)
@@ -105,8 +113,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [The Python client returned something other than what was asked](client-requests-not-obeyed.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
+- [A key for a gateway on this machine went to a proxy, in the clear](clients-send-keys-to-a-proxy.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
 - [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
+- [`relay chat` dropped typed lines, and one stray byte ended it](commands-chat-drops-typed-lines.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
@@ -118,16 +128,29 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder behind a router was never told that her swarm could answer](commands-founder-never-told-complete.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
+- [`--json` lost the text that was held back at an answer's end](commands-json-loses-held-text.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
+- [A byte order mark changed a prompt, and a space spoilt a key](commands-marks-and-spaces-are-misread.md)
 - [Friends who gave no `--data` could lose each other while the founder was off](commands-members-come-back-as-strangers.md)
+- [A note that was cut to another model's label gave a founder another key](commands-note-of-a-key-cut-to-another-label.md)
 - [One wrong bit in `swarm.key.model` could still give a founder another key](commands-note-of-a-key-joined-or-cut.md)
 - [Any two equal lines in `swarm.key.model` gave a founder another key](commands-note-of-two-equal-lines.md)
 - [A former founder who had joined another's swarm was given her old swarm's invitation](commands-old-key-for-another-s-swarm.md)
 - [A client of a public swarm failed if the node that it joined by went just after its greeting](commands-public-founder-goes-after-her-greeting.md)
 - [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
+- [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
+- [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
+- [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
+- [A question that was asked before unlocking landed in the address bar](dashboard-a-question-in-the-address-bar.md)
+- [A question that the page showed was not sent to the model](dashboard-a-shown-question-is-not-sent.md)
+- [The page said that all was well while its gateway hung](dashboard-a-silent-gateway-looks-well.md)
+- [A key with a letter outside Latin-1 locked the page for good](dashboard-an-odd-key-locks-the-page.md)
+- [One slip deleted a conversation for good](dashboard-delete-has-no-way-back.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
+- [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The page lost typed text](dashboard-typed-text-is-lost.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
@@ -151,8 +174,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [Behind nginx a cut or failed answer raised no error](gateway-a-cut-answer-is-whole-behind-nginx.md)
 - [A gateway that stopped within 10 s of a leap of the date lost the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [A response that was stored while the date was far behind was removed after the next restart](gateway-a-leap-of-the-date-is-forgotten.md)
+- [One line that was too long stopped a whole batch](gateway-a-refusal-is-lost-in-a-reset.md)
 - [A container's shifted clock could prove a false age, and a stored response was lost](gateway-a-shifted-clock-proves-an-age.md)
 - [Agents hung up while a long prompt was read](gateway-agents-hung-up-on-comments.md)
 - [What agents send was refused, or cost their KV cache](gateway-agents-requests-refused.md)
@@ -160,19 +185,25 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
 - [A request could be refused for sessions of its own that had just ended](gateway-busy-from-its-own-sessions.md)
 - [A gateway's child processes had no budget together](gateway-children-outside-the-budget.md)
+- [A stop string never matched a control token, and an echo dropped them](gateway-control-tokens-in-stops-and-echoes.md)
 - [Unknown keys inside messages and tools were dropped in silence](gateway-inner-keys-dropped.md)
 - [A key that one API reads was dropped in silence by the others](gateway-keys-of-another-api.md)
 - [Some keys that only a neighbouring object reads passed without being named](gateway-keys-that-a-neighbour-reads.md)
 - [A known key was dropped in silence if it had another form, or if its neighbour said something else](gateway-known-keys-in-another-form.md)
 - [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
+- [Ollama's follow-ups lost their history, and a stray `name` chose the swarm](gateway-ollama-context-and-a-stray-name.md)
 - [On a gateway without keys, one caller could keep all others from storing responses](gateway-one-caller-fills-the-store.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
+- [With SentencePiece, an echo and `/detokenize` added a space](gateway-sentencepiece-added-a-space.md)
 - [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
+- [Slow embeddings were silent for over a minute](gateway-slow-embeddings-are-silent.md)
+- [Three parts of a request changed or vanished with no word](gateway-small-changes-on-the-way-in.md)
 - [Ten times the turns of a stored conversation took 94 times the disk](gateway-stored-responses-grow-with-the-square.md)
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
+- [The model's thoughts came back as the user's words, or not at all](gateway-thoughts-came-back-as-the-users-words.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
@@ -209,6 +240,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [A removed key worked for as long as its file kept changing](keys-a-removed-key-outlasts-a-busy-file.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
 - [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
 - [L1c. Peers of unequal sizes could miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
@@ -284,6 +316,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger who made 64 MiB wait for a node had everybody's messages to it dropped](net-a-stranger-fills-a-node-s-queue.md)
 - [A peer whose new address comes before its route is found only after 15 s](net-an-address-before-its-route.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
+- [Two friends behind routers could be left without a link, and so lose each other with their founder](net-crossed-hole-punches.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
 - [A peer that had once had a near relay kept changing far ones](net-far-guest-that-was-near.md)
@@ -332,6 +365,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
+- [A file that an agent read could forge turns of the chat](prompts-a-result-could-forge-turns.md)
+- [A template that was saved on Windows put carriage returns into every prompt](prompts-carriage-returns-from-a-template.md)
+- [A template's expressions gave other text than in Python](prompts-expressions-differed-from-pythons.md)
+- [A tool's result was shown as another call's](prompts-results-reached-the-wrong-call.md)
+- [A chat without tools took a template's branch for tools](prompts-tools-were-not-none-without-tools.md)
+- [`score_endings` scored only the last token after an empty prompt](python-endings-after-no-token.md)
+- [The Python client sent one model's token ids to another](python-ids-go-to-another-model.md)
+- [The Python client did not warn of blocks that became unverified after 45 s](python-late-unverified-blocks.md)
+- [The Python client joined a model's thoughts to its answer](python-thoughts-in-an-answer.md)
 - [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
 - [S1b. Invented holders could still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
 - [S2. A stranger could evict all the running sessions of a peer](s2-a-stranger-evicts-running-sessions.md)
@@ -356,13 +399,27 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13f. A crowd on one machine could have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
 - [S13g. A crowd that was gossiped about and then called once was passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
 - [S13i. A crowd at made-up addresses held a repair up for three dials](s13i-a-repair-waits-out-three-dials.md)
+- [A GGUF file's repetition penalty had no window](sampling-a-gguf-penalty-had-no-window.md)
+- [A GGUF file's default sampling kept fewer tokens than llama.cpp's](sampling-gguf-defaults-cut-more-tokens.md)
+- [`relay reference` picked tokens from a NaN, for `hashed:N` with a bias](sampling-the-hashed-model-picked-from-a-nan.md)
 - [Statuses that crossed a later spec held a migration up, or brought a needless bridge](scale-stale-statuses.md)
+- [Deleting the cache lost a member's identity and totals](seats-lost-with-the-cache.md)
 - [A model that fitted was said not to](serve-a-cache-beyond-the-context.md)
 - [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
+- [The service file hid GPUs, and its state was not where the manual implied](service-hides-the-gpu.md)
+- [A damaged stored response was served, and answered from](store-a-damaged-response-is-served.md)
+- [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
+- [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
+- [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
+- [A peer on a copied `--data` showed the original's totals as its own](totals-a-copy-takes-the-credit.md)
+- [A power cut or a damaged file lowered a volunteer's totals](totals-lost-to-a-power-cut-or-damage.md)
+- [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
+- [Keys locked each other out for good, on an idle swarm](turns-keys-lock-each-other-out.md)
+- [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)
 - [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
@@ -372,4 +429,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
+- [A new commit on the Hub shut the founder out of its swarm](weights-a-commit-on-the-hub-shuts-the-founder-out.md)
+- [A sole holder exited when a move could not write its new blocks](weights-a-failed-move-stops-a-sole-holder.md)
+- [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
+- [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
+- [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
+- [A power cut soon after a fetch destroyed the swarm's last copy of some weights](weights-fetched-but-never-synced.md)
+- [No weights passed through a founder whose server gave under 105 kB/s](weights-never-pass-a-slow-server.md)
+- [A peer with `--model URL` could not restart while that server was down](weights-no-restart-while-the-server-is-down.md)
+- [A founder stopped passing weights on, in silence, when the file's ETag changed](weights-not-passed-on-after-a-new-etag.md)
+- [A peer could not make room, since it never deleted the embedding or the head](weights-the-embedding-never-makes-room.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
