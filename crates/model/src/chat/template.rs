@@ -28,7 +28,7 @@ const MOST_IDLE_BYTES: usize = 50_000_000;
 static IDLE: Mutex<Vec<Sandbox<Jinja>>> = Mutex::new(Vec::new());
 
 /// For models without a template: a script whose next line is the assistant's.
-const PLAIN: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}\
+pub(super) const PLAIN: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}\
                      {% if add_generation_prompt %}assistant:{% endif %}";
 
 /// How a model expects a conversation to be written. Each prompt gets its own, since it counts what it has cost.
@@ -80,6 +80,7 @@ impl ChatTemplate {
     ) -> Result<String, InputError> {
         variables.insert("bos_token".into(), self.bos_token.as_str().into());
         variables.insert("eos_token".into(), self.eos_token.as_str().into());
+        variables.entry("documents").or_insert(Value::Null);
         let messages = variables.get("messages").and_then(Value::as_array).map_or(0, Vec::len);
         let messages = messages.min(MOST_MESSAGES_COUNTED as usize) as u32;
         let (pairs, variables) = (messages * messages, Value::Object(variables).to_string());
