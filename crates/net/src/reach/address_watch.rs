@@ -3,6 +3,8 @@
 //!
 //! There are two signs: the addresses of the machine change, or a connection breaks and nobody calls. Either makes the
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
+//!
+//! A peer that has started before its network has only loopback to announce, and takes the first address that its machine gets.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
@@ -43,10 +45,14 @@ pub struct AddressWatch {
     has_moved: bool,
     /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
     was_called: bool,
+    /// Whether all who have answered the latest probes see it behind a router with another address. `None` until one has answered.
+    is_seen_elsewhere: Option<bool>,
     /// Whether a call has ever come from an address of the internet. None does behind a proxy such as Docker's.
     sees_outside_callers: bool,
     /// Where its owner has just said that it is.
     told: Option<SocketAddr>,
+    /// The address that has just come, to a machine that had none.
+    first: Option<SocketAddr>,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
@@ -87,8 +93,10 @@ impl AddressWatch {
             was_judged: false,
             has_moved: false,
             was_called: false,
+            is_seen_elsewhere: None,
             sees_outside_callers: false,
             told: None,
+            first: None,
             doubt: None,
             rested: Instant::now(),
             rest: if is_given { CALL_WAIT } else { PROBE_PERIOD },
@@ -96,11 +104,23 @@ impl AddressWatch {
         }
     }
 
+    pub fn on_new_address(&mut self, at: SocketAddr) {
+        let had_none = !self.is_given && self.announced.is_some_and(|old| scope(old.ip()) < scope(at.ip()));
+        if had_none && self.first.is_none_or(|first| scope(first.ip()) < scope(at.ip())) {
+            self.first = Some(at);
+        }
+        self.on_interfaces_changed();
+    }
+
     pub fn on_interfaces_changed(&mut self) {
         // Probes that are under way may have left by an interface that is gone.
         self.probes.clear();
         (self.doubt, self.rest) = (Some(Doubt::InterfacesChanged), CALL_WAIT);
         self.has_moved |= !is_local(self.bound);
+    }
+
+    pub fn set_join(&mut self, join: &[JoinAddress]) {
+        self.options.join = join.to_vec();
     }
 
     pub fn on_connection_broke(&mut self) {
@@ -133,6 +153,13 @@ impl AddressWatch {
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
     ) -> Poll<Move> {
+        if let to @ Some(at) = self.first {
+            let from = self.announced;
+            *self =
+                AddressWatch { told: self.told, ..AddressWatch::new(self.options.clone(), at, at, false) };
+            self.on_interfaces_changed();
+            return Poll::Ready(Move { from, to });
+        }
         if let to @ Some(at) = self.told.take().filter(|&at| Some(at) != self.announced) {
             // Those who dialed the old address have not seen this one.
             self.probes.clear();
@@ -151,6 +178,12 @@ impl AddressWatch {
         while !self.probes.is_empty() {
             let Poll::Ready(Some((node, verdict))) = self.probes.poll_next_unpin(cx) else { break };
             self.was_judged |= verdict.is_some();
+            // A node of its own network does not see its router.
+            if let Some(at) =
+                verdict.and_then(Verdict::socket).filter(|&at| Some(at) == self.announced || !is_local(at))
+            {
+                *self.is_seen_elsewhere.get_or_insert(true) &= Some(at) != self.announced;
+            }
             match verdict.filter(|&verdict| self.believes(&node, verdict)).map(Verdict::socket) {
                 Some(to) if to != self.announced => {
                     self.probes.clear();
@@ -165,6 +198,9 @@ impl AddressWatch {
                     }
                     self.on_reached(node, at);
                 }
+                _ if self.probes.is_empty() && self.has_lost_its_router_s_address() => {
+                    return Poll::Ready(Move { from: self.announced.take(), to: None });
+                }
                 _ if self.probes.is_empty() && (!self.is_given || !self.witnesses.is_empty()) => {
                     self.on_connection_broke();
                 }
@@ -172,6 +208,15 @@ impl AddressWatch {
             }
         }
         Poll::Pending
+    }
+
+    /// Whether only strangers have answered, and all see its router at a new address. They cannot make the peer announce that. But it
+    /// then takes a relay, as it would if it started now. A founder asks nobody at its start, and so is not moved later either.
+    fn has_lost_its_router_s_address(&self) -> bool {
+        self.is_seen_elsewhere == Some(true)
+            && self.announced.is_some_and(|at| !is_local(at))
+            && !self.options.is_founder()
+            && !(self.is_given && self.witnesses.is_empty())
     }
 
     fn on_reached(&mut self, node: JoinAddress, at: Option<SocketAddr>) {
@@ -218,11 +263,29 @@ impl AddressWatch {
             return;
         }
         (self.rested, self.was_called) = (Instant::now() + self.rest, false);
+        self.is_seen_elsewhere = None;
         self.rest = (2 * self.rest).min(PROBE_PERIOD);
         for node in asked {
             let (options, bound) = (self.options.clone(), self.bound);
             self.probes.push(async move { (node.clone(), verdict(&options, &[node], bound).await) }.boxed());
         }
+    }
+}
+
+/// How far an address reaches. A machine gives itself one for its link while it waits for a router.
+#[derive(PartialEq, PartialOrd)]
+pub enum Scope {
+    Machine,
+    Link,
+    Network,
+}
+
+pub fn scope(ip: IpAddr) -> Scope {
+    match ip {
+        _ if ip.is_loopback() => Scope::Machine,
+        IpAddr::V4(ip) if ip.is_link_local() => Scope::Link,
+        IpAddr::V6(ip) if ip.is_unicast_link_local() => Scope::Link,
+        _ => Scope::Network,
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Swarm {
     /// The model that the user's invitation is to.
     invited_to: Option<u64>,
     pub key: Option<SwarmKey>,
+    /// Whether `key` is the one that the peer's folder keeps as a founder's.
+    pub is_own_key: bool,
     pub weights: Option<PathBuf>,
     no_gossip: bool,
     /// The time that has gone on waiting for its nodes to answer.
@@ -168,7 +170,7 @@ impl Swarm {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
                 };
-                return Ok((NodeOptions { remembered, ..self.options(model, join) }, false));
+                return Ok((NodeOptions { remembered, targets: named, ..self.options(model, join) }, false));
             }
             Err(NetError::OtherModel { theirs, .. }) if self.model.is_none() => {
                 bail!(memory.mismatch(&theirs))
@@ -252,7 +254,10 @@ impl Swarm {
             |peer: &&JoinAddress| peers.contains(peer) && known.iter().all(|it| it.0.id != peer.0.id);
         let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
         let options = self.options(model, joined(first, known));
-        Some((NodeOptions { remembered, has_founded: named.is_empty(), ..options }, is_alone))
+        Some((
+            NodeOptions { remembered, has_founded: named.is_empty(), targets: named.to_vec(), ..options },
+            is_alone,
+        ))
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
