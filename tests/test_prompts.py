@@ -230,3 +230,46 @@ def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_templat
 def test_kimi_is_given_its_tools_as_typescript(tmp_path):
     model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
     assert "city: string" in spell(ours(model, [CHATS["tools"]])[0])
+
+
+HARMONY = """\
+{% for tool in tools or [] %}{% for key, it in tool.function.parameters.properties.items() %}
+{{ tool.function.name }}: {{ key }}{{ ' // default: ' + it.default if it.enum }}
+{% endfor %}{% endfor %}
+{% set latest = namespace() %}
+{% for m in messages %}
+{% if m.tool_calls %}
+{% set latest.name = m.tool_calls[0].function.name %}
+<|channel|>analysis<|message|>{{ m.thinking }}<|end|>to={{ latest.name }}
+{% else %}[{{ latest.name if m.role == 'tool' else m.role }}]{{ m.content }}
+{% endif %}
+{% endfor %}"""
+
+
+def test_harmony_names_each_result_after_its_own_call_though_the_calls_came_in_two_messages(tmp_path):
+    messages = [ASK, calling(call("a")), calling(call("b", "tide")), result("a", "3"), result("b", "Low")]
+    prompt = spell(ours(write_model(tmp_path, HARMONY), [{"messages": messages}])[0])
+    assert "[weather]3" in prompt and "[tide]Low" in prompt
+
+
+def test_harmony_lists_a_choice_whose_default_is_no_text(tmp_path):
+    tool = {"name": "f", "parameters": {"type": "object", "properties": {"x": {"enum": [1, 2], "default": 1}}}}
+    assert spell(ours(write_model(tmp_path, HARMONY), [{"messages": [ASK], "tools": [tool]}])[0]).startswith("f: x // default: 1\n")
+
+
+TURNS = "{% for m in messages FILTER %}{{ raise_exception('take turns') if (m.role == 'user') != (loop.index is odd) }}{% endfor %}"
+OBJECTIONS = {
+    "mistral": TURNS.replace("FILTER", "if m.role != 'tool' and not m.tool_calls") + family(),
+    "gemma": TURNS.replace("FILTER", "") + "{% for m in messages %}[{{ m.role }}]{{ m.content }}<|end|>{% endfor %}",
+    "llama": "{% for m in messages %}{{ raise_exception('one only') if m.tool_calls | length > 1 }}{% endfor %}" + family(),
+    "to a schema": "{{ raise_exception('no numbers') if 'number' in tools | tojson }}" + family(),
+}
+
+
+@pytest.mark.parametrize("name", OBJECTIONS)
+def test_an_agent_s_history_is_shown_in_order_though_the_template_refuses_it_as_it_came(tmp_path, name):
+    turn = [said("assistant", "I will look."), calling(call("a", city="Oslo"), call("b", "tide")), result("a", "Wet"), result("b", "Low")]
+    chat = {"messages": [ASK, *turn, said("user", "Stop.")], "tools": TOOLS}
+    prompt = spell(ours(write_model(tmp_path, OBJECTIONS[name]), [chat])[0])
+    places = [prompt.index(part) for part in ["In hours", "Rain", "I will look.", "Oslo", "Wet", "Low", "Stop."]]
+    assert places == sorted(places)

@@ -7,7 +7,9 @@
 use super::call_format::Support;
 use super::message::CallShape;
 use super::prefix::{late_systems, without_late_systems};
-use super::{CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, template_variables};
+use super::{
+    CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, plainer, template_variables,
+};
 use crate::InputError;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -58,6 +60,8 @@ pub(super) struct Renderer<'a> {
     pub template: &'a ChatTemplate,
     pub thoughts: ThoughtFormat,
     pub calls: Option<&'a CallFormat>,
+    /// Of the chat's [marks](stem_of_marks).
+    pub stem: String,
     /// Whether the last rendering left out a speaker's name.
     pub lacks_names: Cell<bool>,
 }
@@ -65,31 +69,71 @@ pub(super) struct Renderer<'a> {
 impl Renderer<'_> {
     /// The text of `messages` and the chat's tools, and the generation prompt if it `opens_turn`.
     pub fn render(&self, messages: &[ChatMessage], opens_turn: bool) -> Result<String, InputError> {
-        let stem = stem_of_marks(self.chat);
-        let (marked, marked_tools, parts) = mark(messages, &self.chat.tools, &stem);
+        let is_harmony = self.thoughts == ThoughtFormat::Harmony;
+        // Its template names each result after the latest call.
+        let joined =
+            is_harmony.then(|| plainer::with_turns_joined(messages, |turn| !turn.tool_calls.is_empty()));
+        let (messages, tools) = (joined.as_deref().unwrap_or(messages), &self.chat.tools);
         let support = self.calls.map(|calls| calls.support);
-        let mut layout = Layout {
+        let first = Layout {
             describes_tools: matches!(support, Some(Support::None | Support::History(_))),
             spells_out: support == Some(Support::None),
-            has_preambles_apart: self.thoughts == ThoughtFormat::Harmony,
+            has_preambles_apart: is_harmony,
             ..Layout::default()
         };
+        let is_refused =
+            |outcome: &Result<String, InputError>| matches!(outcome, Err(InputError::Chat { .. }));
+        let outcome = self.search(first.clone(), messages, tools, opens_turn);
+        if !is_refused(&outcome) {
+            return outcome;
+        }
+        // A template does not say what it objects to in a way that we can read, so each plainer form is tried in turn.
+        let (plain, plain_tools) = (
+            plainer::messages(messages),
+            Vec::from_iter(tools.iter().map(if is_harmony { plainer::tool } else { Tool::clone })),
+        );
+        let single =
+            Layout { has_one_call_per_turn: plain.iter().any(|it| it.tool_calls.len() > 1), ..first.clone() };
+        let described =
+            Layout { describes_tools: first.describes_tools || !tools.is_empty(), ..single.clone() };
+        let mut layouts = vec![first, single, described];
+        layouts.dedup();
+        let untried = layouts.into_iter().skip((plain == messages && plain_tools == *tools).into());
+        untried
+            .map(|it| {
+                let tools = if it.describes_tools { tools } else { &plain_tools };
+                self.search(it, &plain, tools, opens_turn)
+            })
+            .find(|it| !is_refused(it))
+            .unwrap_or(outcome)
+    }
+
+    /// The same in the first layout, from this one on, that loses nothing.
+    fn search(
+        &self,
+        mut layout: Layout,
+        messages: &[ChatMessage],
+        tools: &[Tool],
+        opens_turn: bool,
+    ) -> Result<String, InputError> {
+        let stem = &self.stem;
+        let (marked, marked_tools, parts) = mark(messages, tools, stem);
         let (mut first_refusal, mut has_lost) = (None, false);
         // Each round takes one step of a few that are never taken back.
         loop {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
                 Ok(text) => {
-                    let mut lost = unmarked(&text, &parts, &stem);
+                    let mut lost = unmarked(&text, &parts, stem);
                     self.lacks_names.set(lost.extract_if(.., |it| matches!(it, Part::Name)).count() > 0);
                     if layout.system == System::AsGiven {
-                        lost.extend(moved_forward(&text, &parts, &stem, messages));
+                        lost.extend(moved_forward(&text, &parts, stem, messages));
                     }
                     // A template that repeats a call's name must not be left with our number in it.
                     if !layout.has_preambles_apart && text.contains(PLACE) {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
                     }
                     let Some(&first) = lost.first() else {
-                        return self.render_as(&layout, messages, &self.chat.tools, opens_turn);
+                        return self.render_as(&layout, messages, tools, opens_turn);
                     };
                     has_lost = true;
                     (leaves_out(first, messages), layout.showing(&lost, messages))

@@ -9,6 +9,7 @@ mod layout;
 mod lists;
 mod message;
 pub(crate) mod parameter;
+mod plainer;
 mod prefix;
 mod probe;
 mod python;
@@ -178,6 +179,7 @@ impl Chat {
             template,
             thoughts,
             calls: calls.as_ref().or(of_harmony.as_ref()),
+            stem: layout::stem_of_marks(self),
             lacks_names: false.into(),
         };
         let mut earlier = number_calls(earlier);
