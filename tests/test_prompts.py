@@ -273,3 +273,10 @@ def test_an_agent_s_history_is_shown_in_order_though_the_template_refuses_it_as_
     prompt = spell(ours(write_model(tmp_path, OBJECTIONS[name]), [chat])[0])
     places = [prompt.index(part) for part in ["In hours", "Rain", "I will look.", "Oslo", "Wet", "Low", "Stop."]]
     assert places == sorted(places)
+
+
+def test_an_answer_that_mentions_the_end_of_thoughts_is_shown_whole(tmp_path):
+    model = write_model(tmp_path, "{% for m in messages %}[{{ m.role }}]{{ m.content.split('</think>')[-1] | trim }}{% endfor %}")
+    answer = "Use port 4711, and split at </think> there."
+    chats = [{"messages": [said("assistant", thoughts + answer)]} for thoughts in ["", "<think>Hm</think>", "Hm\n</think>\n\n"]]
+    assert [*map(spell, ours(model, chats))] == [f"[assistant]{answer}"] * 3

@@ -192,10 +192,13 @@ impl Renderer<'_> {
         if matches!(layout.system, System::OnlyFirst | System::None) {
             messages = alternating(&messages, layout.system == System::OnlyFirst);
         }
+        let answers = messages.iter_mut().filter(|it| it.role == "assistant");
+        let wedge = format!("{}{}", self.stem, "9".repeat(MARK_DIGITS));
+        answers.for_each(|answer| self.thoughts.hide_mentions(&mut answer.content, &wedge));
         let mut variables = self.chat.chat_template_kwargs.clone();
         variables.extend(template_variables(&messages, tools, shape));
         variables.insert("add_generation_prompt".into(), opens_turn.into());
-        let text = self.template.render(variables, shape, self.chat.created)?;
+        let text = self.template.render(variables, shape, self.chat.created)?.replace(&wedge, "");
         Ok(match self.calls.filter(|_| !layout.preambles.is_empty()) {
             None => text,
             Some(_) if is_harmony => harmony::restore_preambles(&text),

@@ -106,6 +106,18 @@ impl ThoughtFormat {
         if content.is_empty() { Start::AfterThoughts } else { Start::InAnswer }
     }
 
+    /// Puts `wedge` into each closing tag that an `answer` only mentions. Templates take all text before such a tag for thoughts,
+    /// and drop it. Real thoughts open the text, or end on a line of their own if the prompt had opened them.
+    pub fn hide_mentions(self, answer: &mut String, wedge: &str) {
+        let ThoughtFormat::Tags(tags) = self else { return };
+        let (open, close) = (tags.open(), tags.close());
+        let Some((before, after)) = answer.split_once(close) else { return };
+        let has_thoughts = before.trim_start().starts_with(open)
+            || !before.contains(open) && before.ends_with('\n') && after.starts_with("\n\n");
+        let (thoughts, text) = answer.split_at(if has_thoughts { answer.len() - after.len() } else { 0 });
+        *answer = [thoughts, &text.replace(close, &[&close[..1], wedge, &close[1..]].concat())].concat();
+    }
+
     /// The thoughts and the answer that a message has begun. Some callers write the tags into its content.
     pub fn split(self, message: &ChatMessage) -> (Option<&str>, Option<&str>) {
         if let ThoughtFormat::Tags(tags) = self
