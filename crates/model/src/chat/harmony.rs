@@ -28,10 +28,12 @@ pub const CALL_CHANNELS: [&str; 2] = ["<|channel|>commentary", "<|channel|>analy
 pub const CALL_HEADER_ENDS: [&str; 4] =
     [" <|constrain|>json<|message|>", "<|constrain|>json<|message|>", " json<|message|>", MESSAGE];
 
-/// The template refuses a call that has both thoughts and a preamble, and writes either one as thoughts.
+/// The template refuses a call that has both thoughts and a preamble, and writes either one as thoughts. So the thoughts go on
+/// with the markup of a preamble.
 pub(super) fn merge_preamble(message: &mut ChatMessage) {
     if !message.tool_calls.is_empty() && !message.thoughts.is_empty() && !message.content.is_empty() {
-        message.thoughts = format!("{}\n\n{}", message.thoughts, std::mem::take(&mut message.content));
+        message.thoughts =
+            format!("{}{NEXT_MESSAGE}{PREAMBLE}{}", message.thoughts, std::mem::take(&mut message.content));
     }
 }
 

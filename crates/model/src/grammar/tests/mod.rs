@@ -375,7 +375,9 @@ fn thoughts_come_back_in_under_any_of_their_names() {
         let call = json!({"function": {"name": "g"}});
         let request = json!({"messages": [{"role": "assistant", name: "Hm.", "content": "Wait.", "tool_calls": [call]}]});
         assert!(qwen3().prompt(&request).contains("[assistant]Hm.Wait."));
-        assert!(gpt_oss().prompt(&request).contains("analysis<|message|>Hm.\n\nWait.<|end|>"));
+        let turn =
+            "analysis<|message|>Hm.<|end|><|start|>assistant<|channel|>commentary<|message|>Wait.<|end|>";
+        assert!(gpt_oss().prompt(&request).contains(turn));
     }
 }
 
