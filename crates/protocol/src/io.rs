@@ -132,6 +132,9 @@ pub struct Request {
     pub prompt: Vec<u32>,
     /// How many tokens to generate, unless the model ends sooner.
     pub max_tokens: u32,
+    /// Where the holders' KV caches are too small for `max_tokens`, the answer ends with them. Otherwise the request is
+    /// [too large](GenerateError::TooLarge). With the rest of the model's context as `max_tokens`, this names no limit.
+    pub is_cut_to_fit: bool,
     /// How to pick each.
     pub sampling: Sampling,
     /// It would rather be refused than have its prefill wait longer than this behind other sessions'. Over 10 s counts in full
@@ -183,6 +186,7 @@ impl Request {
         Request {
             prompt,
             max_tokens,
+            is_cut_to_fit: false,
             sampling,
             max_queue: crate::limits::NEWCOMER_QUEUE,
             ignore_eos: false,

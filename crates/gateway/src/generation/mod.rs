@@ -35,8 +35,6 @@ struct Generation {
     caller: Caller,
     order: Arc<Order>,
     choice: usize,
-    /// The order's, unless it has been cut to fit.
-    max_tokens: u32,
     /// The prefixes that it shares with other choices and has yet to wait for, longest first.
     stems: Vec<Stem>,
     /// Set while the session is a tap that prefills one of them.
@@ -79,7 +77,6 @@ impl Generation {
                     .within(order.thought_budget.clone())
             });
         Generation {
-            max_tokens: order.max_tokens,
             stems: stems.of_prompt(choice / order.n),
             duty: None,
             has_stem: false,
@@ -118,7 +115,8 @@ impl Generation {
             Request {
                 ignore_eos: order.ignore_eos,
                 caller_chooses: self.sampler.is_some(),
-                ..Request::new(tokens, self.max_tokens, order.sampling_of(self.choice))
+                is_cut_to_fit: order.is_cut_to_fit,
+                ..Request::new(tokens, order.max_tokens, order.sampling_of(self.choice))
             }
         };
         let request =
@@ -151,14 +149,7 @@ impl Generation {
                 self.session = Some(self.open_session().await?);
                 continue;
             };
-            let event = match session.next().await {
-                Ok(event) => event,
-                Err(error) => {
-                    self.cut_to_fit(error)?;
-                    continue;
-                }
-            };
-            match event {
+            match session.next().await? {
                 Event::Notice(notice) => return Ok(Step::Notice(notice)),
                 Event::Cached(positions) => self.writer.count_cached(positions),
                 Event::Counted => {}
@@ -201,16 +192,6 @@ impl Generation {
             self.writer.echo(token, Some(logprobs));
         }
         if self.order.max_tokens > 1 { Ok(None) } else { self.end_scoring(last_activation).await.map(Some) }
-    }
-
-    /// Starts again with a lower limit if that answers `error`, and else passes the error on.
-    fn cut_to_fit(&mut self, error: ApiError) -> Result<(), ApiError> {
-        let prompt = self.order.prompt_of(self.choice).len() as u32;
-        let room =
-            error.most_positions.filter(|_| self.order.is_cut_to_fit).map(|most| most.saturating_sub(prompt));
-        self.max_tokens = room.filter(|room| (1..self.max_tokens).contains(room)).ok_or(error)?;
-        self.session = None;
-        Ok(())
     }
 
     /// Scores the prompt tokens that follow these activations.

@@ -120,6 +120,7 @@ impl Director {
         };
         prompt.extend(self.new_tokens(&mut draws));
         let mut request = Request::new(prompt, max_tokens, sampling);
+        request.is_cut_to_fit = request.prompt.len() as u32 + max_tokens >= self.model.context;
         request.verified = self.scenario.expect.verified;
         request.is_drafted = self.scenario.drafts.is_some();
         // These users wait for as long as the run lasts.

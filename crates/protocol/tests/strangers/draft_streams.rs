@@ -115,7 +115,7 @@ fn a_session_that_fills_the_swarm_ends_as_it_does_without_drafts() {
     for (caller_chooses, prompt) in
         [false, true].into_iter().flat_map(|it| (1..20).map(move |prompt| (it, prompt)))
     {
-        let request = Request { caller_chooses, ..request(prompt as usize, MODEL.info().context - prompt) };
+        let request = Request { caller_chooses, ..unlimited(prompt as usize) };
         let [plain, drafted] =
             [false, true].map(|is_drafted| fills_the_swarm(Request { is_drafted, ..request.clone() }));
         assert_eq!((drafted.1, &drafted), (257 - prompt, &plain));

@@ -18,7 +18,9 @@ fn swarm() -> Swarm {
 }
 
 fn ask(swarm: &mut Swarm, max_tokens: u32) {
-    swarm.client.ask(swarm.now, Request { ignore_eos: false, ..request(20, max_tokens) });
+    swarm
+        .client
+        .ask(swarm.now, Request { ignore_eos: false, is_cut_to_fit: true, ..request(20, max_tokens) });
 }
 
 fn next_event(swarm: &mut Swarm) -> SessionEvent {

@@ -182,6 +182,11 @@ pub fn request(prompt: usize, max_tokens: u32) -> Request {
     Request { ignore_eos: true, ..Request::new(vec![1; prompt], max_tokens, Sampling::new(1, 0.8)) }
 }
 
+/// As a chat asks that names no limit.
+pub fn unlimited(prompt: usize) -> Request {
+    Request { is_cut_to_fit: true, ..request(prompt, MODEL.info().context - prompt as u32) }
+}
+
 /// What an event tells its user of the model's outputs.
 pub fn result(event: &SessionEvent) -> Option<SessionEvent> {
     match *event {

@@ -44,7 +44,7 @@ pub(super) struct Stream {
     pub reserves_limit: bool,
     /// See [`Progress::most_room`].
     pub most_room: Option<u32>,
-    /// Its request was for the model's whole context, so it ends where the swarm's KV caches do.
+    /// Its request was for as much of the model's context as fits.
     pub names_no_limit: bool,
     /// How many chains compute each token.
     pub chains: u32,
@@ -69,11 +69,11 @@ impl Stream {
         let model = &config.model;
         let mut tokens = ActivationLog::new(model, 0, 0..request.positions());
         request.prompt.iter().for_each(|&token| tokens.push_token(token));
+        let names_no_limit = request.is_cut_to_fit && request.positions() + 1 >= model.context;
         Stream {
             id,
-            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty())
-                && request.positions() + 1 < model.context,
-            names_no_limit: request.positions() + 1 >= model.context,
+            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty()) && !names_no_limit,
+            names_no_limit,
             reserves_limit: false,
             was_let_down: false,
             most_room: None,

@@ -337,7 +337,7 @@ impl Session {
         let shared_room = self.verifier.shared_room(shared).filter(|&(most, _)| most < positions);
         let (most_positions, blocks) =
             shared.too_small_cache(blocks, positions).into_iter().chain(shared_room).min()?;
-        if positions + 1 < shared.config.model.context || most_positions < prompt {
+        if !self.stream.request.is_cut_to_fit || most_positions < prompt {
             return Some(GenerateError::TooLarge { positions, most_positions, blocks });
         }
         self.stream.request.max_tokens = most_positions + 1 - prompt;
