@@ -7,10 +7,9 @@
 **Cause.** A holder was no choice unless its cache took the session's length plus 1,024.
 
 **Fix.** A session that finds no holder asks only for the room that the holders who answer have (`fit_room_to_holders` in
-`client/session/waiting.rs`), and looks again at each token. One that named no limit ends with `length` when it fills that. Any other then waits under
-`capacity`.
+`client/session/limit.rs`), and looks again at each token. When it fills that, it [waits under `capacity`](limits-a-pause-ends-an-answer.md).
 
-**Test.** `a_chat_goes_on_through_an_idle_holder_that_has_room_for_990_more_tokens` and `a_chat_that_fills_the_largest_holder_that_is_left_ends_there`
+**Test.** `a_chat_goes_on_through_an_idle_holder_that_has_room_for_990_more_tokens` and `a_chat_that_fills_the_largest_holder_that_answers_waits_there_for_the_lost_one`
 in `crates/protocol/tests/strangers/holdups.rs`.
 
 **Cost.** Such a failover begins after 1 s.

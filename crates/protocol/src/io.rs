@@ -349,9 +349,10 @@ pub enum GenerateError {
     /// The request is at fault.
     #[error(transparent)]
     Input(#[from] InputError),
-    /// No holder of some blocks has a KV cache this large, so waiting for room cannot help.
+    /// Too few holders of some blocks have a KV cache this large, so waiting for room cannot help. An answer under way ends so too, once
+    /// it has outgrown the holders that are left.
     #[error(
-        "this request needs {positions} positions of KV cache, and the largest holder of blocks {blocks} can give it \
+        "this request needs {positions} positions of KV cache, and the holders of blocks {blocks} can give it \
          {most_positions}; keep the prompt and max_tokens within {most_positions} tokens together"
     )]
     TooLarge {

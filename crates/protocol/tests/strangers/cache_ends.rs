@@ -6,8 +6,11 @@ use relay_model::Reference;
 use relay_protocol::*;
 
 use crate::bench::*;
-use crate::sole_holders::{ALL, sized};
+use crate::sole_holders::{ALL, BACK, FRONT, sized};
 use crate::swarm::*;
+
+/// The second of [`sized`] peers. The client joins by the first.
+const SECOND: NodeId = node(11);
 
 #[derive(Debug, Default)]
 struct Outcome {
@@ -58,4 +61,78 @@ fn a_named_limit_that_just_fills_the_context_is_refused_like_any_other_that_is_t
     let outcome = ask(&mut sized(&[(ALL, 256)]), request(3, context - 3));
     let error = GenerateError::TooLarge { positions: context - 1, most_positions: 256, blocks: ALL };
     assert_eq!((outcome.tokens, outcome.error), (0, Some(error)));
+}
+
+#[test]
+fn a_pause_of_the_largest_holder_does_not_end_an_answer() {
+    for verify in [Verify::Off, Verify::WherePossible, Verify::Always] {
+        let peers = [(ALL, 128), (ALL, 512), (ALL, 512)];
+        let mut swarm = sized(&peers[..if verify == Verify::Off { 2 } else { 3 }]);
+        let mut paused = None;
+        let outcome = ask_while(&mut swarm, unlimited(20).verifying(verify), |swarm, tokens, it| {
+            let is_paused =
+                tokens >= 50 && swarm.now - *paused.get_or_insert(swarm.now) < Duration::from_secs(15);
+            !is_paused || it.from != SECOND && it.to != SECOND
+        });
+        assert_eq!((outcome.tokens, outcome.error), (493, None), "{verify:?}");
+    }
+}
+
+#[test]
+fn the_second_largest_holder_sets_the_limit_of_a_verified_request_however_long_that_is() {
+    for verify in [Verify::WherePossible, Verify::Always] {
+        let named = request(20, 4000);
+        let [unlimited, cut, refused] =
+            [unlimited(20), Request { is_cut_to_fit: true, ..named.clone() }, named]
+                .map(|it| ask(&mut sized(&[(ALL, 8192), (ALL, 1280)]), it.verifying(verify)));
+        assert_eq!([unlimited, cut].map(|it| (it.tokens, it.error)), [(1261, None), (1261, None)]);
+        let error = GenerateError::TooLarge { positions: 4019, most_positions: 1280, blocks: ALL };
+        assert_eq!((refused.tokens, refused.error), (0, Some(error)));
+        assert!(refused.longest_wait < Duration::from_secs(1));
+    }
+}
+
+/// Asks, and has [`SECOND`] leave for good after so many tokens.
+fn ask_with_a_leaver(peers: &[(Span, u32)], request: Request, after: u32) -> Outcome {
+    let mut has_left = false;
+    ask_while(&mut sized(peers), request, |swarm, tokens, it| {
+        if tokens >= after && !std::mem::replace(&mut has_left, true) {
+            let mut leaver = swarm.peers.remove(1);
+            leaver.peer.leave(swarm.now);
+            swarm.gossip([leaver.peer.advert().clone()]);
+        }
+        !has_left || it.from != SECOND
+    })
+}
+
+#[test]
+fn an_answer_that_outgrows_the_holders_that_are_left_is_soon_told_their_limit() {
+    let unverified = (&[(ALL, 256), (ALL, 512)][..], Verify::Off, ALL);
+    let cached_twice =
+        (&[(BACK, 512), (BACK, 512), (FRONT, 512), (FRONT, 512)][..], Verify::WherePossible, BACK);
+    for (peers, verify, blocks) in [unverified, cached_twice] {
+        for request in [unlimited(20), request(20, 400)] {
+            let outcome = ask_with_a_leaver(peers, request.verifying(verify), 300);
+            let error =
+                GenerateError::TooLarge { positions: 20 + outcome.tokens, most_positions: 256, blocks };
+            assert_eq!(outcome.error, Some(error));
+            assert!(outcome.longest_wait < Duration::from_secs(15), "{:?}", outcome.longest_wait);
+        }
+    }
+}
+
+#[test]
+fn an_answer_goes_on_to_the_end_of_a_larger_holder_that_has_joined() {
+    for verify in [Verify::Off, Verify::WherePossible] {
+        let outcome =
+            ask_while(&mut sized(&[(ALL, 256)]), unlimited(20).verifying(verify), |swarm, tokens, _| {
+                if tokens >= 50 && swarm.peers.len() == 1 {
+                    swarm.peers.push(Bench::sized(SECOND, ALL, 5.0, 512));
+                    swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+                }
+                true
+            });
+        assert_eq!((outcome.tokens, outcome.error), (493, None), "{verify:?}");
+        assert!(outcome.longest_wait < Duration::from_secs(10));
+    }
 }

@@ -82,7 +82,10 @@ fn begins_beside_one_large_holder(verified: bool, is_alive: bool) {
     large.wait_until(swarm.now);
     swarm.gossip([&large, &swarm.peers[0]].map(|it| it.peer.advert().clone()));
     swarm.peers.extend(is_alive.then_some(large));
-    swarm.client.ask(swarm.now, Request { ignore_eos: false, verified, ..request(20, CACHE + 1000) });
+    swarm.client.ask(
+        swarm.now,
+        Request { ignore_eos: false, is_cut_to_fit: true, verified, ..request(20, CACHE + 1000) },
+    );
     loop {
         match next_event(&mut swarm) {
             SessionEvent::Token { .. } => return,

@@ -5,6 +5,7 @@
 mod drafting;
 mod first_token;
 mod guesses;
+mod limit;
 mod notices;
 mod pace;
 mod replay_progress;
@@ -19,6 +20,7 @@ use rand::RngExt;
 use relay_model::{Digest, NotFinite};
 
 use self::drafting::Drafting;
+use self::limit::Limit;
 use self::notices::Notices;
 use self::standstill::Standstill;
 use self::stream::{Phase, Stream};
@@ -41,6 +43,7 @@ const HOLD_BACK_PERIOD: Duration = Duration::from_millis(125);
 pub(super) struct Session {
     stream: Stream,
     verifier: Verifier,
+    limit: Limit,
     drafting: Option<Box<Drafting>>,
     notices: Notices,
     standstill: Standstill,
@@ -69,6 +72,7 @@ impl Session {
         let inherited = prefix.replicas.first().map_or(0, |(.., parent)| parent.positions);
         verifier.adopt(shared, id, prefix);
         Session {
+            limit: Limit::new(request.positions()),
             drafting: Drafting::new(now, &request),
             stream: Stream::new(
                 now,
@@ -175,12 +179,7 @@ impl Session {
             self.tell(now, shared, SessionEvent::Resumed);
         }
         let is_end = !self.stream.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
-        if self.stream.most_room.is_some() {
-            self.fit_room_to_holders(now, shared);
-        }
-        let fills_the_swarm =
-            self.stream.names_no_limit && self.stream.most_room == Some(self.stream.length());
-        let is_last = is_end || fills_the_swarm || index + 1 == self.stream.request.max_tokens;
+        let is_last = self.reaches_limit(now, shared) || is_end;
         if let Some(trip) =
             self.drafting.as_mut().and_then(|it| it.on_token(&self.stream.tokens, token, is_last))
         {

@@ -57,6 +57,10 @@ impl Session {
             }
             self.fit_room_to_holders(now, shared);
         }
+        if let Some(error) = self.outgrown(now, shared, reason) {
+            self.fail(now, shared, error);
+            return now;
+        }
         // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.
         if let (WaitReason::Refused { blocks, .. }, 1..) = (reason, self.stream.delivered()) {
             self.keep_newcomers_out(now, shared, blocks);
@@ -209,6 +213,9 @@ impl Session {
     /// Refusing newcomers gives a session neither a holder that it may use nor a larger KV cache. Only those that need the same
     /// second holder are then kept out, so that they do not take it when it comes.
     fn keep_newcomers_out(&self, now: Time, shared: &mut Shared, blocks: Span) {
+        if !self.fits_idle_holders() {
+            return;
+        }
         if self.verifier.lacks_witness() {
             let busy = GenerateError::Busy { full: blocks, retry_after: BUSY_RETRY };
             let missing = self.verifier.missing_holder(shared);
@@ -217,23 +224,9 @@ impl Session {
                 blocks,
                 missing.map_or(busy, |blocks| GenerateError::NoWitness { blocks }),
             );
-        } else if self.stream.most_room.is_none_or(|most| self.stream.length() <= most) {
+        } else {
             let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
             shared.report_starving(now, Starving { span: blocks, demand });
-        }
-    }
-
-    /// Asks for less room than the session is likely to need, for as long as the holders that are left have no more.
-    pub(super) fn fit_room_to_holders(&mut self, now: Time, shared: &Shared) {
-        let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
-        let (count, shared_blocks) = (self.verifier.chains(), self.verifier.shared_blocks());
-        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count, &shared_blocks, |_| true)
-        else {
-            return;
-        };
-        let most = Some(most).filter(|&most| most < likely);
-        if std::mem::replace(&mut self.stream.most_room, most) != most {
-            self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
         }
     }
 
@@ -241,9 +234,7 @@ impl Session {
     fn explain_first_wait(&mut self, now: Time, shared: &mut Shared, reason: WaitReason) {
         let waited = self.stream.waited(now);
         let is_in_touch = shared.is_in_touch(now, self.stream.waiting_since);
-        if self.stream.phase == Phase::Admitting
-            && let Some(error) = self.fit_to_swarm(shared).or_else(|| self.fit_to_witnesses(now, shared))
-        {
+        if let Some(error) = self.fit_newcomer(now, shared) {
             return self.fail(now, shared, error);
         }
         self.is_late_to_start |= self.stream.phase == Phase::Admitting && waited >= NEWCOMER_PATIENCE;
@@ -322,40 +313,6 @@ impl Session {
             timeout: shared.typical_timeout(),
             opening: opening_time(shared),
         }
-    }
-
-    /// Refuses a request that no holder of some block could ever fit. One that asks for the model's whole context has named
-    /// no limit, and is given the swarm's.
-    fn fit_to_swarm(&mut self, shared: &Shared) -> Option<GenerateError> {
-        if let Some(error) =
-            self.stream.request.fit_taps(shared, self.stream.chains, &self.verifier.shared_blocks())
-        {
-            return Some(error);
-        }
-        let blocks = Span::new(0, self.stream.request.tap.unwrap_or(shared.config.model.blocks));
-        let (positions, prompt) = (self.stream.request.positions(), self.stream.request.prompt.len() as u32);
-        let shared_room = self.verifier.shared_room(shared).filter(|&(most, _)| most < positions);
-        let (most_positions, blocks) =
-            shared.too_small_cache(blocks, positions).into_iter().chain(shared_room).min()?;
-        if !self.stream.request.is_cut_to_fit || most_positions < prompt {
-            return Some(GenerateError::TooLarge { positions, most_positions, blocks });
-        }
-        self.stream.request.max_tokens = most_positions + 1 - prompt;
-        None
-    }
-
-    /// The same where a second holder is too small. Like a full one, that brings no fallback about.
-    fn fit_to_witnesses(&mut self, now: Time, shared: &Shared) -> Option<GenerateError> {
-        if !self.stream.request.trusts_sole_holders || self.stream.chains == 1 {
-            return None;
-        }
-        let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
-        let (most, blocks) = self.verifier.witness_room(shared, likely)?;
-        if !self.stream.names_no_limit || most < self.stream.length() {
-            return Some(GenerateError::NoWitness { blocks });
-        }
-        self.stream.request.max_tokens = most + 1 - self.stream.length();
-        None
     }
 }
 

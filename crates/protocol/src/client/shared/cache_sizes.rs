@@ -2,26 +2,50 @@
 
 use super::Shared;
 use crate::routing::holes;
-use crate::{NodeId, Span};
+use crate::{Advert, NodeId, Span};
+
+/// How many positions a session can have, and the blocks that allow it no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::client) struct Ceiling {
+    pub positions: u32,
+    pub blocks: Span,
+}
 
 impl Shared {
-    /// The smallest of the largest KV caches of each of `blocks`, and where that is, if all have holders and it lacks
-    /// room for `positions`. Peers that are silent count, as they may be back.
-    pub fn too_small_cache(&self, blocks: Span, positions: u32) -> Option<(u32, Span)> {
-        let mut largest = vec![0; usize::from(blocks.end)];
+    /// How many of the `wanted` positions fit all `blocks`, if each needs one holder that `counts`, or two if it `needs_second`. Peers
+    /// that are silent are among those, as they may be back. None if some block has no holder. One that lacks a second goes by its first.
+    pub fn ceiling(
+        &self,
+        blocks: Span,
+        wanted: u32,
+        needs_second: impl Fn(u16) -> bool,
+        counts: impl Fn(&Advert) -> bool,
+    ) -> Option<Ceiling> {
+        let mut two_largest = vec![[0; 2]; usize::from(blocks.end)];
         let mut short_blocks = blocks.len();
-        for advert in self.discovery.membership().possible_holders(blocks) {
-            for most in &mut largest[advert.span.intersect(blocks).indices()] {
-                short_blocks -= u16::from(*most < positions && positions <= advert.cache_positions);
-                *most = advert.cache_positions.max(*most);
+        for advert in self.discovery.membership().possible_holders(blocks).filter(|it| counts(it)) {
+            let cache = advert.cache_positions;
+            for block in advert.span.intersect(blocks).blocks() {
+                let (caches, needed) =
+                    (&mut two_largest[usize::from(block)], usize::from(needs_second(block)));
+                let was_short = caches[needed] < wanted;
+                *caches = [caches[0].max(cache), caches[1].max(caches[0].min(cache))];
+                short_blocks -= u16::from(was_short && caches[needed] >= wanted);
             }
             if short_blocks == 0 {
-                return None;
+                return Some(Ceiling { positions: wanted, blocks });
             }
         }
-        let least = *largest.iter().min().filter(|&&least| least > 0 && !self.discovery.is_refreshing())?;
-        let roomier = blocks.blocks().filter(|&block| largest[usize::from(block)] > least);
-        Some((least, holes(blocks, roomier.map(|block| Span::new(block, block + 1)))[0]))
+        let room = |block: u16| match two_largest[usize::from(block)] {
+            [_, second] if second > 0 && needs_second(block) => second.min(wanted),
+            [first, _] => first.min(wanted),
+        };
+        let positions = blocks.blocks().map(room).min().filter(|&least| least > 0)?;
+        let roomier = blocks.blocks().filter(|&block| room(block) > positions);
+        Some(Ceiling {
+            positions,
+            blocks: holes(blocks, roomier.map(|block| Span::new(block, block + 1)))[0],
+        })
     }
 
     /// The most positions for which each of `blocks` has `count` holders that answer, if they were idle. None if some has fewer holders.

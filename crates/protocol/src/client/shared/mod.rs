@@ -8,6 +8,7 @@ mod thin_links;
 
 use std::time::Duration;
 
+pub(super) use self::cache_sizes::Ceiling;
 use self::downlink_turns::DownlinkTurns;
 use self::starvation::Starvation;
 use self::thin_links::BulkWindows;
