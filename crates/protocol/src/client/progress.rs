@@ -97,6 +97,11 @@ impl Progress<'_> {
         self.likely_length().min(self.most_room.unwrap_or(u32::MAX).max(self.length()))
     }
 
+    /// Where its holders' KV caches end, if that is before the `limit` that its replicas were opened with. A row beyond that would get its replica evicted.
+    pub fn cache_end(&self, limit: u32) -> Option<u32> {
+        Some(self.request.reach(self.most_room)).filter(|&end| end < limit)
+    }
+
     pub fn likely_length(&self) -> u32 {
         if self.is_sure_to_last {
             return self.request.positions();
@@ -158,6 +163,11 @@ impl Request {
     /// How many positions pass the blocks. The last token is not fed back.
     pub(crate) fn positions(&self) -> u32 {
         self.prompt.len() as u32 + self.max_tokens - 1
+    }
+
+    /// As many of those as can be computed for now: see [`Progress::most_room`].
+    pub(super) fn reach(&self, most_room: Option<u32>) -> u32 {
+        self.positions().min(most_room.unwrap_or(u32::MAX))
     }
 }
 

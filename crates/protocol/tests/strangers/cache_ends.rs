@@ -136,3 +136,29 @@ fn an_answer_goes_on_to_the_end_of_a_larger_holder_that_has_joined() {
         assert!(outcome.longest_wait < Duration::from_secs(10));
     }
 }
+
+#[test]
+fn neither_drafts_nor_a_ring_run_past_the_end_of_a_cache() {
+    let plain = (&[(FRONT, 256), (BACK, 256)][..], Verify::Off);
+    let cached_twice = (&[(FRONT, 512), (BACK, 512), (BACK, 512)][..], Verify::WherePossible);
+    for (peers, verify) in [plain, cached_twice] {
+        for (prompt, is_drafted) in (20..26).flat_map(|prompt| [(prompt, false), (prompt, true)]) {
+            let mut swarm = sized(peers);
+            // The ring gets ahead of a client that is slow to pick tokens.
+            swarm.background_sampling = Duration::from_millis(if is_drafted { 0 } else { 100 });
+            let outcome = ask(&mut swarm, Request { is_drafted, ..unlimited(prompt).verifying(verify) });
+            assert_eq!((outcome.tokens, outcome.routes, outcome.error), (257 - prompt as u32, 1, None));
+        }
+    }
+}
+
+#[test]
+fn an_answer_that_has_lost_its_largest_holder_fills_the_next_and_does_not_replay_over_and_over() {
+    for (cache, is_drafted) in [(256, false), (256, true), (1280, false), (1280, true), (1283, true)] {
+        let outcome =
+            ask_with_a_leaver(&[(ALL, cache), (ALL, 2048)], Request { is_drafted, ..unlimited(20) }, 50);
+        let error = GenerateError::TooLarge { positions: cache + 1, most_positions: cache, blocks: ALL };
+        assert_eq!((outcome.tokens, outcome.error), (cache - 19, Some(error)));
+        assert!(outcome.routes <= 4, "{} routes", outcome.routes);
+    }
+}

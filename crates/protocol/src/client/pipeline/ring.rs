@@ -3,6 +3,7 @@
 //! The client picks every token in any case. A ring takes that, and the trip to the client and back, out of the time per
 //! token, but it computes the output head twice. A real model's head is as large as several blocks.
 
+use crate::client::progress::Progress;
 use crate::client::shared::Shared;
 use crate::time::to_ms;
 use crate::{Advert, Coordinates};
@@ -72,6 +73,13 @@ impl Ring {
     pub fn needs_client(&self, length: u32) -> bool {
         !self.is_forwarded || length < self.eager_until
     }
+}
+
+/// Whether a ring whose peers stop it only at `limit` could pass the end of a KV cache before the next choice has reached them.
+pub(super) fn may_overrun(progress: &Progress<'_>, limit: u32) -> bool {
+    progress
+        .cache_end(limit)
+        .is_some_and(|end| progress.length() + TOKENS_PER_CHOICE + 2 * progress.window > end)
 }
 
 /// Whether a chain with these ends is better off as a ring.

@@ -83,7 +83,8 @@ impl Drafting {
             (Phase::Prefilling, _) => self.guesses.len() == 0,
             (Phase::Decoding, Some(price_ms)) => {
                 let least = least_chance(price_ms, self.bid * stream.pace.mean_ms());
-                self.extend(&mut stream.tokens, least, MOST_DRAFTS.min(window).min(self.credit.rows()))
+                let most = MOST_DRAFTS.min(window).min(self.credit.rows()).min(stream.room_for_drafts());
+                self.extend(&mut stream.tokens, least, most)
             }
             _ => false,
         };
@@ -94,7 +95,7 @@ impl Drafting {
 
     /// Makes drafts of up to `most` guesses that have the `least` chance. True if one more guess may be of use.
     fn extend(&self, tokens: &mut ActivationLog, least: f32, most: u32) -> bool {
-        let end = tokens.limit().min(tokens.end() + most);
+        let end = tokens.end() + most;
         let mut last = 1.0;
         for (position, (token, chance)) in (tokens.end()..end).zip(self.guesses.chances()) {
             if position == tokens.tip() && chance >= least {

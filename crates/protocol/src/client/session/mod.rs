@@ -265,6 +265,12 @@ impl Session {
     /// Sends the drafts that are worth it, while the session waits for its chains and the client has time and downlink to spare.
     fn draft(&mut self, now: Time, shared: &mut Shared) {
         let Some(drafting) = &mut self.drafting else { return };
+        // Drafts for which there is no room any more would get each replay evicted.
+        let end = self.stream.length() + self.stream.room_for_drafts();
+        if self.stream.tokens.tip() > end {
+            self.stream.tokens.truncate(end);
+            self.verifier.pipelines().for_each(|it| it.on_correction(end));
+        }
         let Stream { chains, rested, .. } = self.stream;
         let is_free = self.stream.is_waiting()
             && rested <= now

@@ -101,6 +101,11 @@ impl Stream {
         self.length() - self.request.prompt.len() as u32
     }
 
+    /// How many positions its limit and its holders' KV caches allow beyond its length.
+    pub fn room_for_drafts(&self) -> u32 {
+        self.request.reach(self.most_room).saturating_sub(self.length())
+    }
+
     /// Has a newcomer that may end at any token ask room for its limit, so that it is refused now and does not starve later. A limit
     /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out. Only holders that answer
     /// count, and each of its chains needs one.
