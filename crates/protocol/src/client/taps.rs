@@ -33,7 +33,10 @@ impl Request {
         shared_blocks: &[Span],
     ) -> Option<GenerateError> {
         let blocks = Span::new(0, self.tap.filter(|_| !self.earlier_taps.is_empty())?);
-        let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).count() as u32);
+        // A sole holder records for every chain.
+        let copies =
+            |boundary: u16| if shared_blocks.iter().any(|it| it.contains(boundary - 1)) { chains } else { 1 };
+        let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).map(copies).sum());
         let membership = shared.discovery.membership();
         let fits = |peer| membership.advert(peer).is_some_and(|it| needed(it.span) <= it.cache_positions);
         shared.most_room(blocks, chains as usize, shared_blocks, |_| true)?;

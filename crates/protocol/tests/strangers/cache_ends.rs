@@ -162,3 +162,29 @@ fn an_answer_that_has_lost_its_largest_holder_fills_the_next_and_does_not_replay
         assert!(outcome.routes <= 4, "{} routes", outcome.routes);
     }
 }
+
+fn all_boundaries(prompt: usize) -> Request {
+    Request { earlier_taps: (1..8).collect(), ..Request::tap(vec![1; prompt], 8) }
+}
+
+#[test]
+fn a_recording_that_only_a_lost_holder_had_memory_for_is_too_large() {
+    let (mut swarm, mut is_dead) = (sized(&[(ALL, 512), (ALL, 4096)]), false);
+    let outcome = ask_while(&mut swarm, all_boundaries(200), |_, _, it| {
+        is_dead |= it.from == SECOND && matches!(it.message, Message::Outputs { .. });
+        !is_dead || it.from != SECOND && it.to != SECOND
+    });
+    let error = GenerateError::TooLarge { positions: 1400, most_positions: 512, blocks: ALL };
+    assert_eq!((outcome.routes, outcome.error), (1, Some(error)));
+    assert!(outcome.longest_wait < Duration::from_secs(15), "{:?}", outcome.longest_wait);
+}
+
+#[test]
+fn a_sole_holder_needs_memory_for_the_recordings_of_both_chains() {
+    let mut swarm = sized(&[(FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+    let outcome = ask(&mut swarm, all_boundaries(200).verifying(Verify::WherePossible));
+    assert_eq!(
+        outcome.error,
+        Some(GenerateError::TooLarge { positions: 1600, most_positions: 1024, blocks: FRONT })
+    );
+}

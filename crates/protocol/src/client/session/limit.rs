@@ -63,10 +63,13 @@ impl Session {
         shared: &Shared,
         reason: WaitReason,
     ) -> Option<GenerateError> {
+        // Fewer boundaries at a time give the same activations, so for those it need not wait for a holder that is silent.
+        let taps =
+            || self.stream.request.fit_taps(shared, self.stream.chains, &self.verifier.shared_blocks());
         let error = match reason {
             WaitReason::Slow(_) | WaitReason::Hole(_) => None,
             WaitReason::Refused { .. } | WaitReason::Repair(..) => {
-                self.too_large(shared, self.stream.length())
+                self.too_large(shared, self.stream.length()).or_else(taps)
             }
         };
         self.limit.outgrown_since = error.is_some().then(|| self.limit.outgrown_since.unwrap_or(now));
