@@ -101,3 +101,24 @@ fn a_ring_that_has_run_a_window_ahead_of_a_vanished_client_is_no_longer_counted_
     bench.wait(10.0);
     assert_eq!(bench.peer.advert().load.sessions, 0);
 }
+
+#[test]
+fn a_penalty_on_a_very_long_prompt_makes_no_message_larger_than_a_frame() {
+    const PROMPT: usize = 600_000;
+    let mut swarm = Swarm::new(vec![Bench::sized(PEER, Span::new(0, 8), 0.001, 1_000_000)]);
+    swarm.latency = Duration::from_millis(20);
+    let mut request = Request { prompt: vec![200; PROMPT], ..request(PROMPT, 16) };
+    request.sampling.repetition_penalty = 1.05;
+    swarm.client.ask(swarm.now, request);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) => {
+                assert!(postcard::to_stdvec(&envelope.message).unwrap().len() <= MAX_FRAME_BYTES);
+                swarm.deliver(envelope);
+            }
+            Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+            Seen::Event(SessionEvent::Done(_)) => return,
+            _ => {}
+        }
+    }
+}

@@ -285,7 +285,9 @@ impl Flow {
         // A ring would run on while a late client falls further behind.
         let must_rest =
             !shared.rest(now, progress.pace_ms).is_zero() || shared.rations_downlink(progress.chains);
-        let may_close = !must_rest && !ring::may_overrun(progress, self.outputs.limit());
+        let may_close = !must_rest
+            && ring::can_send_history(progress)
+            && !ring::may_overrun(progress, self.outputs.limit());
         let is_change =
             self.ring.choose(may_close && ring::is_worthwhile(shared, &first.advert, &last.advert));
         if is_change {

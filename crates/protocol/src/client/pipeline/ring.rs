@@ -6,10 +6,13 @@
 use crate::client::progress::Progress;
 use crate::client::shared::Shared;
 use crate::time::to_ms;
-use crate::{Advert, Coordinates};
+use crate::{Advert, Coordinates, MAX_FRAME_BYTES};
 
 /// The choice is made again after the first token, and then after every so many. Each change costs two specs.
 pub(super) const TOKENS_PER_CHOICE: u32 = 8;
+
+/// A spec has a quarter of a frame for the session's tokens. Interventions and biases may take most of the rest.
+const LONGEST_HISTORY: u32 = (MAX_FRAME_BYTES / 4 / size_of::<u32>()) as u32;
 
 pub(super) struct Ring {
     state: State,
@@ -73,6 +76,11 @@ impl Ring {
     pub fn needs_client(&self, length: u32) -> bool {
         !self.is_forwarded || length < self.eager_until
     }
+}
+
+/// Whether the last hop can be sent the tokens that its penalties need.
+pub(super) fn can_send_history(progress: &Progress<'_>) -> bool {
+    !progress.request.sampling.needs_history() || progress.length() <= LONGEST_HISTORY
 }
 
 /// Whether a ring whose peers stop it only at `limit` could pass the end of a KV cache before the next choice has reached them.
