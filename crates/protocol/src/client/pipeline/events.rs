@@ -351,6 +351,9 @@ impl Pipeline {
         self.was_turned_away |= is_awaited && matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
         if is_awaited && matches!(reason, Refusal::Full(_)) {
             self.refusals.on_full();
+            if progress.delivered > 0 {
+                self.replicas.close_if_in_the_way(now, shared, &replica, progress.length());
+            }
         }
         if matches!(reason, Refusal::Full(_)) {
             shared.cost_model.observe_refusal(replica.peer(), progress.expected_length());
