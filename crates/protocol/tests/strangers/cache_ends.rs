@@ -188,3 +188,20 @@ fn a_sole_holder_needs_memory_for_the_recordings_of_both_chains() {
         Some(GenerateError::TooLarge { positions: 1600, most_positions: 1024, blocks: FRONT })
     );
 }
+
+#[test]
+fn an_unverified_answer_returns_to_its_sole_holder_once_it_has_outgrown_the_one_that_stood_in() {
+    let (mut swarm, mut paused) = (sized(&[(ALL, 512)]), None);
+    let sole = swarm.peers[0].id();
+    let outcome =
+        ask_while(&mut swarm, unlimited(20).verifying(Verify::WherePossible), |swarm, tokens, it| {
+            if tokens >= 10 && swarm.peers.len() == 1 {
+                swarm.peers.push(Bench::sized(SECOND, ALL, 5.0, 128));
+                swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+            }
+            let is_paused =
+                tokens >= 50 && swarm.now - *paused.get_or_insert(swarm.now) < Duration::from_secs(20);
+            !is_paused || it.from != sole && it.to != sole
+        });
+    assert_eq!((outcome.tokens, outcome.error), (493, None));
+}
