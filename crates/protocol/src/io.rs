@@ -397,6 +397,15 @@ pub enum GenerateError {
     /// The model gives no number for this text, on any chain.
     #[error(transparent)]
     NotFinite(#[from] NotFinite),
+    /// The same, as far as can be told: some blocks have no second holder to ask.
+    #[error(
+        "{NotFinite}. Or the only holder of blocks {} is at fault: `relay reference`, or a second holder, will show which",
+        Vec::from_iter(.blocks.iter().map(Span::to_string)).join(" or ")
+    )]
+    UnconfirmedNotFinite {
+        /// One span for each such holder, in order.
+        blocks: Vec<Span>,
+    },
     /// In an ordinary session, what was delivered has been outvoted.
     #[error(
         "a peer computed wrongly, so the tokens delivered so far are not to be trusted; ask again, verified"

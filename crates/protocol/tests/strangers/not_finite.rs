@@ -55,7 +55,11 @@ fn a_nan_that_every_holder_gives_ends_the_session_after_the_tokens_before_it() {
             let mut swarm = swarm(peers, is_far);
             swarm.peers.iter_mut().step_by(2).for_each(|bench| bench.nan_from = Some(position));
             let before = right().0[..(position as usize + 1).saturating_sub(PROMPT)].to_vec();
-            let end = SessionEvent::Failed(NotFinite.into());
+            let end = SessionEvent::Failed(match peers {
+                2 => GenerateError::UnconfirmedNotFinite { blocks: vec![Span::new(0, 4), Span::new(4, 8)] },
+                3 => GenerateError::UnconfirmedNotFinite { blocks: vec![Span::new(4, 8)] },
+                _ => NotFinite.into(),
+            });
             assert_eq!(run(&mut swarm, verified, |_, _| {}), (before, end));
         }
     }
