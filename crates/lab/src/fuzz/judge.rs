@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::allowance::Allowance;
+use super::cache_ends::Ends;
 use super::{Options, liars};
 use crate::check::{Breach, Promise, Violation, abandoned, allowed_waits, check_allowing, false_routes};
 use crate::history::{End, History, Ms, Session, Timeline, Wait};
@@ -34,7 +35,7 @@ pub enum Symptom {
     Uncovered,
     /// Promise 3: a session ended with an error.
     Failed,
-    /// A session was still open long after the storm.
+    /// A session was still open long after the storm, or replayed over and over.
     Stuck,
     /// Promise 5.
     Overtaken,
@@ -73,6 +74,34 @@ impl From<Violation> for Problem {
 
 /// All the problems of a fuzzed world's history, the gravest first. `options` say how it was run.
 pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
+    let mut problems = if options.cache_ends {
+        judge_cut_answers(scenario, history, options)
+    } else {
+        judge_whole_answers(scenario, history, options)
+    };
+    problems.sort_by_key(|problem| problem.symptom);
+    problems
+}
+
+/// Judges where each answer ended, and then the rest as if it had asked for just that much.
+fn judge_cut_answers(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
+    let (ends, mut whole, mut problems) = (Ends::new(scenario, history), history.clone(), Vec::new());
+    for session in &mut whole.sessions {
+        let found =
+            [(Symptom::WrongTokens, ends.early_end(session)), (Symptom::Stuck, ends.endless_replay(session))];
+        problems.extend(
+            found.into_iter().filter_map(|(symptom, story)| Some(Problem { symptom, story: story? })),
+        );
+        if !session.tokens.is_empty() && (session.end == End::Done || ends.has_outgrown(session)) {
+            (session.end, session.max_tokens) =
+                (End::Done, session.max_tokens.min(session.tokens.len() as u32));
+        }
+    }
+    problems.extend(judge_whole_answers(scenario, &whole, options));
+    problems
+}
+
+fn judge_whole_answers(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
     let allowance = Allowance::new(scenario, history);
     let violations = check_allowing(scenario, history, &|wait| limit(&allowance, options, wait));
     let is_excused = |it: &Violation| {
@@ -110,7 +139,6 @@ pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<P
             add(Symptom::NeedlessRefusal, refusal(session, "by a healthy swarm with room"));
         }
     }
-    problems.sort_by_key(|problem| problem.symptom);
     problems
 }
 

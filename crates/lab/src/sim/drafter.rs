@@ -64,8 +64,11 @@ impl Drafter {
     ) -> Option<(Option<Draft>, Nanos)> {
         let text = self.sessions.get_mut(&order.session)?;
         let Request { prompt, sampling, max_tokens, .. } = &text.request;
-        if text.truth.is_empty() {
-            text.truth = [&prompt[..], &model.run(prompt, sampling, *max_tokens).tokens].concat();
+        // An answer with no limit ends long before its `max_tokens`.
+        let position = order.from as usize + order.tokens.len();
+        if text.truth.len() <= position {
+            let tokens = (4 * position as u32).min(*max_tokens);
+            text.truth = [&prompt[..], &model.run(prompt, sampling, tokens).tokens].concat();
         }
         assert!(order.from <= text.length, "an order keeps only what the drafter has");
         (text.length, text.right) = (order.from, text.right.min(order.from));

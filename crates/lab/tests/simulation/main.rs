@@ -2,6 +2,7 @@
 
 mod admission;
 mod busy_machines;
+mod cache_ends;
 mod charges;
 mod copies;
 mod cuts;

@@ -51,6 +51,9 @@ pub struct Args {
     /// Give every client a drafter, which may be slow, always wrong or broken
     #[arg(long)]
     drafts: bool,
+    /// Have answers run to the end of small KV caches of unequal sizes
+    #[arg(long)]
+    cache_ends: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -77,6 +80,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         caller_chooses,
         patient,
         drafts,
+        cache_ends,
         strategy,
         trace,
         redraw,
@@ -92,6 +96,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         caller_chooses,
         patient,
         drafts,
+        cache_ends,
         strategy,
         trace,
         redraw,
