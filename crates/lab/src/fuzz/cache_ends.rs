@@ -86,7 +86,7 @@ impl<'a> Ends<'a> {
             let states = large.flat_map(|peer| self.timeline.states(peer));
             let known = states
                 .filter(|(_, held)| held.start + NEWS_MS <= session.ended_ms && session.ended_ms < held.end);
-            known.filter(|(line, _)| line.served().contains(&block.into())).count()
+            known.filter(|(line, _)| line.served().contains(&block)).count()
         };
         let needed = |block| 1 + usize::from(self.scenario.expect.verified && !is_unverified(session, block));
         session.error.as_ref().is_some_and(|error| error.contains("positions of KV cache"))
