@@ -6,6 +6,7 @@ mod data;
 mod door;
 mod founder;
 mod home;
+mod last_span;
 mod offer;
 mod relayed;
 mod seat;
@@ -28,6 +29,7 @@ pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_byte
 use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
+use self::last_span::LastSpan;
 use self::offer::Offer;
 use self::relayed::Relayed;
 use crate::device::{DeviceFlag, Work};
@@ -124,14 +126,19 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
     let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
     if let Some(data) = &data {
-        options.ledger = totals::ledger(data.dir(), output);
         match data.identity(&options.node, output).await {
-            Ok(identity) => options.node.identity = identity,
-            // A seat is part of the cache, and no reason to stop.
+            Ok(identity) => {
+                options.ledger = totals::ledger(data.dir(), &identity, output);
+                options.node.identity = identity;
+            }
+            // The user has not asked for a seat, so it is no reason to stop.
             Err(error) if !memory.is_binding() => output.warn(format_args!("{error:#}")),
             Err(error) => return Err(error),
         }
     }
+    let last_span =
+        options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
+    options.last_span = last_span.as_ref().and_then(LastSpan::load);
     memory.pin(&swarm, &options.node)?;
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
@@ -211,7 +218,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
     let result = tokio::select! {
-        result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
+        result = follow(peer, fetches, signals, contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
@@ -227,7 +234,7 @@ async fn follow(
     mut fetches: Fetches,
     mut signals: StopSignals,
     mut contribution: Contribution,
-    mut memory: Memory,
+    (mut memory, last_span): (Memory, Option<LastSpan>),
     key: Option<SwarmKey>,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -244,6 +251,9 @@ async fn follow(
                     output.note(format_args!("loading blocks {span}"));
                 }
                 PeerEvent::Serving(span) => {
+                    if let Some(note) = &last_span {
+                        note.save(span).await;
+                    }
                     output.event(&Event::Serving { blocks: ends(span) })?;
                     output.note(format_args!("serving blocks {span}"));
                 }
