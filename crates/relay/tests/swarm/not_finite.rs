@@ -65,5 +65,6 @@ fn the_reference_and_a_swarm_give_the_same_tokens_before_the_error() {
         Vec::from_iter(lines.iter().filter(|line| line.is("token")).map(|line| line.json["id"].clone())),
         tokens
     );
-    assert_eq!(lines[lines.len() - 1].json["message"], answer["error"]);
+    let doubt = "Or the only holder of blocks 0..1 is at fault: `relay reference`, or a second holder, will show which";
+    assert_eq!(lines[lines.len() - 1].json["message"], format!("{NotFinite}. {doubt}"));
 }
