@@ -89,6 +89,7 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
     fs::remove_file(ada.path(FILE)).unwrap();
     assert_eq!(shown(&start(&ada))[0], 0, "it was deleted on purpose");
 
+    let _ = fs::remove_file(ada.path(FILE));
     fs::create_dir(ada.path(FILE)).unwrap();
     let peer = start(&ada);
     work(&peer, model);
