@@ -9,6 +9,7 @@ use super::message::CallShape;
 use super::prefix::{late_systems, without_late_systems};
 use super::{CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, template_variables};
 use crate::InputError;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// This and a number of seven digits begin the name of a call, to show where its preamble belongs.
@@ -22,6 +23,8 @@ enum Part {
     Text(usize),
     Call,
     Tool,
+    /// A speaker's name. Few templates have a place for one, so its loss is only reported.
+    Name,
 }
 
 /// How a conversation is rewritten for its template. The default changes nothing.
@@ -55,11 +58,13 @@ pub(super) struct Renderer<'a> {
     pub template: &'a ChatTemplate,
     pub thoughts: ThoughtFormat,
     pub calls: Option<&'a CallFormat>,
+    /// Whether the last rendering left out a speaker's name.
+    pub lacks_names: Cell<bool>,
 }
 
 impl Renderer<'_> {
-    /// The text of `messages` and the chat's tools, up to the assistant's next turn.
-    pub fn render(&self, messages: &[ChatMessage]) -> Result<String, InputError> {
+    /// The text of `messages` and the chat's tools, and the generation prompt if it `opens_turn`.
+    pub fn render(&self, messages: &[ChatMessage], opens_turn: bool) -> Result<String, InputError> {
         let stem = stem_of_marks(self.chat);
         let (marked, marked_tools, parts) = mark(messages, &self.chat.tools, &stem);
         let support = self.calls.map(|calls| calls.support);
@@ -72,9 +77,10 @@ impl Renderer<'_> {
         let (mut first_refusal, mut has_lost) = (None, false);
         // Each round takes one step of a few that are never taken back.
         loop {
-            let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools) {
+            let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
                 Ok(text) => {
                     let mut lost = unmarked(&text, &parts, &stem);
+                    self.lacks_names.set(lost.extract_if(.., |it| matches!(it, Part::Name)).count() > 0);
                     if layout.system == System::AsGiven {
                         lost.extend(moved_forward(&text, &parts, &stem, messages));
                     }
@@ -83,7 +89,7 @@ impl Renderer<'_> {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
                     }
                     let Some(&first) = lost.first() else {
-                        return self.render_as(&layout, messages, &self.chat.tools);
+                        return self.render_as(&layout, messages, &self.chat.tools, opens_turn);
                     };
                     has_lost = true;
                     (leaves_out(first, messages), layout.showing(&lost, messages))
@@ -104,6 +110,7 @@ impl Renderer<'_> {
         layout: &Layout,
         messages: &[ChatMessage],
         mut tools: &[Tool],
+        opens_turn: bool,
     ) -> Result<String, InputError> {
         let is_harmony = self.thoughts == ThoughtFormat::Harmony;
         let (mut messages, mut preambles) = (messages.to_vec(), BTreeMap::new());
@@ -143,7 +150,7 @@ impl Renderer<'_> {
         }
         let mut variables = self.chat.chat_template_kwargs.clone();
         variables.extend(template_variables(&messages, tools, shape));
-        variables.insert("add_generation_prompt".into(), true.into());
+        variables.insert("add_generation_prompt".into(), opens_turn.into());
         let text = self.template.render(variables, shape, self.chat.created)?;
         Ok(match self.calls.filter(|_| !layout.preambles.is_empty()) {
             None => text,
@@ -169,6 +176,7 @@ impl Layout {
                 Part::Text(index) if messages[index].role != "tool" => {}
                 Part::Text(_) | Part::Call => next.has_one_call_per_turn = true,
                 Part::Tool => next.describes_tools = true,
+                Part::Name => {}
             }
         }
         if next == *self { self.with_fewer_systems(messages) } else { Some(next) }
@@ -187,7 +195,7 @@ impl Layout {
 
 /// A mark is this and a number of seven digits. Filters such as `upper`, `trim` and `tojson` leave digits alone. It is
 /// a hash of the chat, so that no message can hold the mark of another and hide its loss.
-fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: &Chat) -> String {
+pub(super) fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: &Chat) -> String {
     let hash = blake3::hash(format!("{messages:?}{tools:?}{chat_template_kwargs:?}").as_bytes());
     format!("{:020}", u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
@@ -202,6 +210,9 @@ fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessag
     for (index, message) in messages.iter_mut().enumerate() {
         if !message.content.trim().is_empty() || message.role == "tool" {
             add(&mut message.content, Part::Text(index));
+        }
+        if message.role != "tool" {
+            message.name.iter_mut().filter(|name| !name.is_empty()).for_each(|name| add(name, Part::Name));
         }
         message.tool_calls.iter_mut().for_each(|call| add(&mut call.name, Part::Call));
     }
@@ -239,6 +250,7 @@ fn leaves_out(part: Part, messages: &[ChatMessage]) -> InputError {
         Part::Text(index) => format!("message {}, whose role is `{:.40}`", index + 1, messages[index].role),
         Part::Call => "a tool call".into(),
         Part::Tool => "a tool".into(),
+        Part::Name => "a name".into(),
     };
     InputError::Chat { reason: format!("its template leaves out {part}") }
 }
@@ -387,12 +399,12 @@ mod tests {
     }
 
     #[test]
-    fn a_template_that_shows_everything_gets_the_conversation_as_it_was_given() {
+    fn a_template_that_shows_everything_gets_the_conversation_with_its_results_in_order() {
         let source = TOOLS.to_owned() + &turns("", &format!("{{{{ m.content }}}}{CALLS}"));
         let text = prompt(&source, agent()).unwrap();
         assert!(text.starts_with("(shell)[system]First rule.<end>[system]Second rule.<end>"), "{text}");
         assert!(
-            text.contains("</c><end>[tool]Result b.<end>[tool]Result a.<end>[system]Late rule."),
+            text.contains("</c><end>[tool]Result a.<end>[tool]Result b.<end>[system]Late rule."),
             "{text}"
         );
     }
