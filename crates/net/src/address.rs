@@ -110,6 +110,11 @@ pub(crate) fn source_of(address: &Multiaddr) -> SourceIp {
     })
 }
 
+/// Whether [`source_of`] gave this for 127.0.0.0/8 or ::1.
+pub(crate) fn is_loopback(source: SourceIp) -> bool {
+    source.0 >> 24 == 127 || source.0 == 0
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

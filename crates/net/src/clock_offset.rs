@@ -10,6 +10,8 @@ use std::time::{Instant, SystemTime};
 
 use relay_protocol::SourceIp;
 
+use crate::address::is_loopback;
+
 /// Two dates further apart than this disagree.
 const MOST_SKEW_S: u64 = 600;
 
@@ -55,6 +57,10 @@ impl ClockOffset {
         let has_kept_time =
             |it: &Report| (it.own_s + it.at.elapsed().as_secs()).abs_diff(own_s) <= MOST_DRIFT_S;
         self.0.retain(|report| report.source != source && has_kept_time(report));
+        // A node on this machine, such as a peer's own watcher, reads the same clock, and so cannot vouch for it.
+        if is_loopback(source) && agree(date_s, own_s) {
+            return;
+        }
         self.0.push_front(Report { source, date_s, at: Instant::now(), own_s });
         self.0.truncate(MOST_REPORTS);
     }
@@ -121,6 +127,16 @@ mod tests {
         clock_offset.hear_at(NOW, SourceIp(9), NOW);
         assert_eq!(clock_offset.date_s(NOW), NOW);
         assert!(!clock_offset.is_current(NOW - DAY, NOW));
+    }
+
+    #[test]
+    fn its_own_machine_does_not_vouch_for_a_wrong_clock() {
+        for own in ["/ip4/127.0.0.1/tcp/1", "/ip6/::1/tcp/1"] {
+            let mut clock_offset = ClockOffset::default();
+            clock_offset.hear_at(NOW - DAY, SourceIp(1), NOW);
+            clock_offset.hear_at(NOW - DAY, crate::address::source_of(&own.parse().unwrap()), NOW - DAY);
+            assert!(agree(clock_offset.date_s(NOW - DAY), NOW));
+        }
     }
 
     #[test]
