@@ -7,7 +7,10 @@ use crate::{Model, ModelError};
 use relay_disk::{Draft, Readers};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::json;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+const WEIGHTS_ENDINGS: [&str; 10] =
+    [".safetensors", ".index.json", ".gguf", ".bin", ".pt", ".pth", ".ckpt", ".h5", ".msgpack", ".onnx"];
 
 /// Writes `config.json` and `model.safetensors` into `dir`, creating it if need be. It replaces no file.
 pub fn export(model: &Model, dir: &Path) -> Result<(), ModelError> {
@@ -18,7 +21,13 @@ pub fn export(model: &Model, dir: &Path) -> Result<(), ModelError> {
     let mut files = Vec::from(files.map(|(name, bytes)| (dir.join(name), bytes)));
     files.retain(|(path, bytes)| !relay_disk::holds(path, bytes));
     // A model in several files, or in another format, would be spoilt by ours beside it.
-    let others = ["model.safetensors.index.json", "pytorch_model.bin"].map(|name| dir.join(name));
+    let is_other = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        !path.ends_with("model.safetensors") && WEIGHTS_ENDINGS.iter().any(|ending| name.ends_with(ending))
+    };
+    let others = Vec::from_iter(
+        dir.read_dir().into_iter().flatten().flatten().map(|file| file.path()).filter(is_other),
+    );
     let mut names = files.iter().map(|(path, _)| path).chain(&others);
     if let Some(path) = names.find(|path| path.symlink_metadata().is_ok()) {
         return Err(ModelError::InTheWay { path: path.clone() });

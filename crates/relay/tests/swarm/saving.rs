@@ -40,7 +40,14 @@ fn a_key_or_an_export_that_cannot_be_written_leaves_nothing_in_the_way() {
 #[test]
 fn export_replaces_no_other_model_and_may_be_repeated() {
     let export = |dir: &Path| Process::start(relay("export --model seeded:1").arg(dir));
-    for name in ["config.json", "model.safetensors", "model.safetensors.index.json"] {
+    for name in [
+        "config.json",
+        "model.safetensors",
+        "model.safetensors.index.json",
+        "fish.gguf",
+        "pytorch_model.bin.index.json",
+        "consolidated.safetensors",
+    ] {
         let dir = tempdir().unwrap();
         fs::write(dir.path().join(name), "a week of training").unwrap();
         export(dir.path()).expect_error(2, &[name, "new folder"]);
