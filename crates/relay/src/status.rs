@@ -5,13 +5,14 @@ use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use console::{Alignment, measure_text_width, pad_str};
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::Model;
+use relay_net::settings::DIAL_TIMEOUT;
 use relay_net::{About, Client, Gap, SwarmKey, circuit_relay, peer_name};
 use relay_protocol::{Advert, Circuit, Contact, Cost, Listing, NodeId, PeerState, Span};
 use serde::Serialize;
@@ -37,12 +38,16 @@ const MOST_ASKED: usize = 1024;
 /// How many peers are asked for their names at once.
 const ASKED_AT_ONCE: usize = 32;
 /// Once no peer has answered for so long, the rest are listed without names. Frozen ones would take 5 s each.
-const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+/// A swarm that was slow to reach gets longer, and with `--all` every peer gets its full time.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
+    let began = Instant::now();
     let options = swarm.node_options(&memory, output).await?;
+    let patience =
+        if args.all { Duration::MAX } else { (2 * began.elapsed()).clamp(LEAST_PATIENCE, DIAL_TIMEOUT) };
     let (key, client) = (options.key, Client::start(options.clone())?);
     let Listing { mut adverts, is_partial } = client.list_swarm().await;
     adverts.retain(|advert| !advert.span.is_empty());
@@ -50,7 +55,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let most = if output.json { MOST_ASKED } else { MOST_IN_TABLE };
     let busiest = if args.all { &adverts[..] } else { &adverts[..most.min(adverts.len())] };
     let in_table = busiest.iter().map(|advert| advert.contact.id).collect();
-    let mut answers = ask_peers(busiest, key).await;
+    let mut answers = ask_peers(busiest, key, patience).await;
     // The swarm may take a while to forget a peer, above all after many have restarted together.
     let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
     adverts.retain(|advert| {
@@ -73,11 +78,15 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// What each holder says of itself, or why it could not be asked.
-async fn ask_peers(adverts: &[Arc<Advert>], key: Option<SwarmKey>) -> HashMap<NodeId, io::Result<About>> {
+async fn ask_peers(
+    adverts: &[Arc<Advert>],
+    key: Option<SwarmKey>,
+    patience: Duration,
+) -> HashMap<NodeId, io::Result<About>> {
     let ask = async |advert: &Arc<Advert>| (advert.contact.id, About::ask(&advert.contact, key).await);
     let (mut asking, mut answers) =
         (stream::iter(adverts).map(ask).buffer_unordered(ASKED_AT_ONCE), HashMap::new());
-    while let Ok(Some((peer, answer))) = timeout(LONGEST_SILENCE, asking.next()).await {
+    while let Ok(Some((peer, answer))) = timeout(patience, asking.next()).await {
         answers.insert(peer, answer);
     }
     answers
