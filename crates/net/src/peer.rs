@@ -20,7 +20,9 @@ use crate::address::{multiaddr, socket_of};
 use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
-use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_detours, start_relaying};
+use crate::reach::{
+    AddressWatch, Reachability, RelayedPeer, Scope, probe, scope, start_detours, start_relaying,
+};
 use crate::wakeups::Wakeups;
 use crate::weights::{Seeder, watch_stored};
 use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
@@ -86,9 +88,12 @@ impl Peer {
         };
         let lacks_port = public.is_none() && bound.ip().is_loopback();
         swarm.behaviour_mut().inbound_limit.refuses_other_machines = lacks_port;
+        // A machine may get its address after its programs have started.
+        let may_get_address = options.listen.ip().is_unspecified() && options.announce.is_none();
+        let is_outward = |socket: &SocketAddr| !socket.ip().is_loopback() || may_get_address;
         match public {
             None => start_detours(&mut swarm, options.guests),
-            Some(socket) if socket.ip().is_loopback() => {}
+            Some(socket) if !is_outward(&socket) => {}
             Some(socket) => start_relaying(&mut swarm, socket, options.guests),
         }
         let reachability =
@@ -126,8 +131,7 @@ impl Peer {
             machine.boast();
         }
         // An owner who names the one address that it listens on has left it no other.
-        let found =
-            public.filter(|socket| !socket.ip().is_loopback() && options.announce != Some(options.listen));
+        let found = public.filter(|socket| is_outward(socket) && options.announce != Some(options.listen));
         let watch = found
             .map(|socket| AddressWatch::new(options.node.clone(), bound, socket, options.announce.is_some()));
         let edge = options.node.edge.clone();
@@ -317,16 +321,18 @@ async fn run(
     end
 }
 
-/// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.
+/// Says where it can be dialed. Of all interfaces, that is the first address that reaches beyond its own link.
 pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
     drop(TcpListener::bind(socket)?);
     swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
-    let mut best = None;
+    let mut best: Option<SocketAddr> = None;
     let search = async {
-        while best.is_none_or(|best: SocketAddr| socket.ip().is_unspecified() && best.ip().is_loopback()) {
+        while best.is_none_or(|best| socket.ip().is_unspecified() && scope(best.ip()) < Scope::Network) {
             if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
-                best = socket_of(&address);
+                best = socket_of(&address)
+                    .filter(|new| best.is_none_or(|old| scope(old.ip()) < scope(new.ip())))
+                    .or(best);
             }
         }
     };

@@ -28,6 +28,9 @@ pub trait Machine {
     /// Says which connections have had anything acknowledged since it was last said, about a [`DELIVERY_PERIOD`] ago.
     fn on_delivered(&mut self, _now: Time, _deliveries: &[Delivery]) {}
 
+    /// Replaces [`NodeConfig::bootstrap`](crate::NodeConfig::bootstrap), since other nodes now answer where the user said to join.
+    fn set_bootstrap(&mut self, _nodes: Vec<crate::Contact>) {}
+
     /// The next thing for the driver to do.
     fn poll_output(&mut self) -> Option<Output<Self::Event>>;
 
@@ -132,6 +135,9 @@ pub struct Request {
     pub prompt: Vec<u32>,
     /// How many tokens to generate, unless the model ends sooner.
     pub max_tokens: u32,
+    /// Where the holders' KV caches are too small for `max_tokens`, the answer ends with them. Otherwise the request is
+    /// [too large](GenerateError::TooLarge). With the rest of the model's context as `max_tokens`, this names no limit.
+    pub is_cut_to_fit: bool,
     /// How to pick each.
     pub sampling: Sampling,
     /// It would rather be refused than have its prefill wait longer than this behind other sessions'. Over 10 s counts in full
@@ -183,6 +189,7 @@ impl Request {
         Request {
             prompt,
             max_tokens,
+            is_cut_to_fit: false,
             sampling,
             max_queue: crate::limits::NEWCOMER_QUEUE,
             ignore_eos: false,
@@ -345,9 +352,10 @@ pub enum GenerateError {
     /// The request is at fault.
     #[error(transparent)]
     Input(#[from] InputError),
-    /// No holder of some blocks has a KV cache this large, so waiting for room cannot help.
+    /// Too few holders of some blocks have a KV cache this large, so waiting for room cannot help. An answer under way ends so too, once
+    /// it has outgrown the holders that are left.
     #[error(
-        "this request needs {positions} positions of KV cache, and the largest holder of blocks {blocks} can give it \
+        "this request needs {positions} positions of KV cache, and the holders of blocks {blocks} can give it \
          {most_positions}; keep the prompt and max_tokens within {most_positions} tokens together"
     )]
     TooLarge {
@@ -392,6 +400,15 @@ pub enum GenerateError {
     /// The model gives no number for this text, on any chain.
     #[error(transparent)]
     NotFinite(#[from] NotFinite),
+    /// The same, as far as can be told: some blocks have no second holder to ask.
+    #[error(
+        "{NotFinite}. Or the only holder of blocks {} is at fault: `relay reference`, or a second holder, will show which",
+        Vec::from_iter(.blocks.iter().map(Span::to_string)).join(" or ")
+    )]
+    UnconfirmedNotFinite {
+        /// One span for each such holder, in order.
+        blocks: Vec<Span>,
+    },
     /// In an ordinary session, what was delivered has been outvoted.
     #[error(
         "a peer computed wrongly, so the tokens delivered so far are not to be trusted; ask again, verified"

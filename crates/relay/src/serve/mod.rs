@@ -8,11 +8,12 @@ mod founder;
 mod home;
 mod last_span;
 mod offer;
+mod place;
 mod relayed;
 mod seat;
 mod totals;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, process, thread};
@@ -21,7 +22,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use relay_model::Model;
 use relay_model::device::Device;
-use relay_net::{JoinAddress, NodeOptions, Peer, PeerOptions, SwarmKey};
+use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
@@ -31,6 +32,8 @@ use self::door::{Door, Wishes};
 use self::home::Home;
 use self::last_span::LastSpan;
 use self::offer::Offer;
+use self::place::Place;
+pub use self::place::default_socket;
 use self::relayed::Relayed;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
@@ -63,8 +66,8 @@ pub struct Args {
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
     /// Where others should dial, if not where it listens: a router's forwarded port, say [default: found out]
-    #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::socket)]
-    announce: Option<SocketAddr>,
+    #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::sockets)]
+    announce: Option<flags::Sockets>,
     #[command(flatten)]
     lan: Lan,
     /// Pass on the traffic of at most this many peers that cannot be dialed
@@ -124,7 +127,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         memory = Memory::default();
     }
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
-    let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
+    let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
+    let place = Place::new(listen, args.announce.as_ref().map(|it| it.preferring(is_ipv6)), &swarm, &memory);
+    let (mut options, is_alone) = args.peer_options(&swarm, model, place, &memory, output).await?;
     if let Some(data) = &data {
         match data.identity(&options.node, output).await {
             Ok(identity) => {
@@ -156,8 +161,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let holds_blocks = budget::length(options.holding) > 0;
     let is_probed = options.announce.is_none() && !node.is_founder();
+    let seeks_address = options.announce.is_none() && options.listen.ip().is_unspecified();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
-    memory.pin_place(&peer)?;
+    memory.pin_place(&peer, place.listen, place.announce)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
@@ -172,6 +178,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if let Some(invitation) = &invitation {
         output.note(format_args!("In a swarm that runs {model}."));
         door::invite(invitation, key_file.as_deref(), output)?;
+        if swarm.is_invited() && node.key.is_some() {
+            output.note("It has the same key as the invitation that this peer joined by, which stays valid.");
+        }
     } else if swarm.is_invited() {
         output.note(format_args!(
             "In a swarm that runs {model}. To use it, run `relay chat` with the same invitation in RELAY_JOIN."
@@ -187,7 +196,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
              give an invitation or --join to be part of another, or --model to found one that talks",
         );
     }
-    door::tell_reach(&peer, is_probed, output);
+    door::tell_reach(&peer, is_probed, seeks_address, output);
     offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);
@@ -217,12 +226,14 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
+    let invite_again = door.invite_again(&node, &peer, output);
     let result = tokio::select! {
         result = follow(peer, fetches, signals, contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
-        () = door.keep_open(mover) => Ok(()),
+        Err(error) = invite_again, if args.invite => Err(error.into()),
+        () = door.keep_open(mover, output) => Ok(()),
     };
     door.close().await;
     result
@@ -234,7 +245,7 @@ async fn follow(
     mut fetches: Fetches,
     mut signals: StopSignals,
     mut contribution: Contribution,
-    (mut memory, last_span): (Memory, Option<LastSpan>),
+    (memory, last_span): (Memory, Option<LastSpan>),
     key: Option<SwarmKey>,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -261,7 +272,7 @@ async fn follow(
             },
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
-                memory.remember(&report.acquaintances);
+                memory.remember(report.acquaintances.clone()).await;
                 relayed.update(&report.advert, key, output).await?;
                 contribution.update(report)?;
             }
@@ -307,14 +318,14 @@ impl Args {
         &self,
         swarm: &Swarm,
         model: Option<Model>,
-        listen: Option<SocketAddr>,
+        place: Place,
         memory: &Memory,
         output: Output,
     ) -> anyhow::Result<(PeerOptions, bool)> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
-        let may_start_alone = own_ip.is_some() || self.announce.is_some();
+        let may_start_alone = own_ip.is_some() || place.announce.is_some();
         let fallback = if may_start_alone { Fallback::OtherPeersOrAlone } else { Fallback::OtherPeers };
         let (mut node, is_alone) = swarm.find(model, memory, fallback, output).await?;
         node.name = self.name.clone();
@@ -345,8 +356,8 @@ impl Args {
             device.spread(&budget.room_on_gpus(cache_positions));
         }
         let options = PeerOptions {
-            listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
-            announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
+            listen: place.socket(&node.join, memory, output).await,
+            announce: place.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             likely_addresses: memory.socket().into_iter().collect(),
             guests: self.guests,
             cache_positions,
@@ -355,26 +366,5 @@ impl Args {
             ..PeerOptions::new(node, holding)
         };
         Ok((options, is_alone))
-    }
-}
-
-/// The port of the last run if it is free, so that the peers who remember this one find it again.
-fn socket_for(join: &[JoinAddress], memory: &Memory) -> SocketAddr {
-    let mut socket = default_socket(join);
-    // A founder has no --join to show that its swarm is on other machines.
-    if let Some(ip) = memory.own_ip().filter(|_| join.is_empty()) {
-        socket.set_ip(ip);
-    }
-    let last = memory.socket().map(|last| SocketAddr::new(socket.ip(), last.port()));
-    last.filter(|last| TcpListener::bind(last).is_ok()).unwrap_or(socket)
-}
-
-/// Nothing is opened to the network unless the swarm is out there, and must be able to dial back.
-pub fn default_socket(join: &[JoinAddress]) -> SocketAddr {
-    let mut sockets = join.iter().filter_map(|join| join.0.address.0.parse::<SocketAddr>().ok());
-    match sockets.find(|socket| !socket.ip().is_loopback()) {
-        None => (Ipv4Addr::LOCALHOST, 0).into(),
-        Some(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
     }
 }

@@ -1,0 +1,115 @@
+"""Peers behind routers, after faults that their own machines do not show. All run at once."""
+
+import time
+
+import pytest
+from harness import MODEL, PATIENCE, until
+from world import all_at_once, check, flow
+
+
+def found_alone(world):
+    founder = world.serve(world.internet.server(), f"--model {MODEL} --span 0 --listen 0.0.0.0:4001")
+    world.flags = f"--join {founder.latest('listening')['address']}"
+    return founder
+
+
+def a_peer_takes_a_relay_if_its_router_gets_another_address_once_the_founder_is_gone(world):
+    founder = found_alone(world)
+    other, client = world.serve(world.internet.server(), "--blocks 0..4 --listen 0.0.0.0:4001"), world.internet.server()
+    home = world.internet.home(is_punchable=False, forwarded_port=4001)
+    peer = world.serve(home, "--blocks 4..8 --listen 0.0.0.0:4001")
+    world.until_served(client, [peer, other])
+    founder.child.kill()
+    world.flags = f"--join {other.latest('listening')['address']}"
+    world.internet.renumber(home.router)
+    until(lambda: peer.events("circuit"), 120)
+    until(lambda: "host" in world.status(client).get(peer.latest("listening")["peer"], {}))
+    check(world.generate(client, 1))
+
+
+def a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while(world):
+    found_alone(world)
+    guest, client = world.serve(world.internet.home(is_punchable=True), "--blocks 0..8"), world.internet.home(is_punchable=False)
+    world.until_served(client, [guest])
+    sessions = world.generate(client, 1)
+    flow(sessions)
+    cut_s, deafness = 20, f"priority 1 to {guest.machine.public_ip} blackhole"
+    world.internet.core.ip(f"rule add {deafness}")
+    time.sleep(cut_s)
+    world.internet.core.ip(f"rule delete {deafness}")
+    check(sessions, cut_s)
+    assert sessions[0].pauses()[-1] > cut_s - 1, "it must have met the fault"
+
+
+class Apart(Exception):
+    pass
+
+
+def friends(world, homes):
+    """Gives a founder who holds nothing, and her two friends' peers."""
+    founder = world.type(world.internet.server(), f"serve --invite --model {MODEL} --span 0")
+    invitation = founder.latest("invitation")["invitation"]
+    peers = [world.type(home, f"serve {invitation} --blocks {blocks}") for home, blocks in zip(homes, ["0..4", "4..8"])]
+    assert all(peer.latest("complete") for peer in peers)
+    return founder, *peers
+
+
+def a_link_outlasts_a_cut_with_no_relay_left(world):
+    founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
+    founder.child.kill()
+    world.internet.cut(ben.machine)
+    time.sleep(30)
+    world.internet.heal(ben.machine)
+    session = world.type(cy.machine, f"generate --join {founder.latest('invitation')['invitation']} --ids 1 --max-tokens 1")
+    if session.child.wait(2 * PATIENCE):
+        raise Apart()
+
+
+def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
+    founder, ben, cy = friends(world, [world.internet.server(), world.internet.home(is_punchable=False)])
+    for command in (founder, ben, cy):
+        command.child.kill()
+        command.child.wait()
+    port = ben.latest("listening")["address"].split("/")[4]
+    world.type(ben.machine, f"serve --model seeded:2 --span 0 --listen 0.0.0.0:{port}").latest("listening")
+    world.type(ben.machine, ben.args).latest("listening")
+    cy = world.type(cy.machine, cy.args)
+    try:
+        until(lambda: cy.events("complete"), 20)
+    except AssertionError:
+        raise Apart() from None
+
+
+def a_peer_that_joins_on_loopback_serves_other_machines(world):
+    founder = found_alone(world)
+    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("complete")
+    if world.generate(world.internet.server(), 1, tokens=1)[0].child.wait(2 * PATIENCE):
+        raise Apart()
+
+
+STORIES = [
+    pytest.param(
+        a_peer_that_joins_on_loopback_serves_other_machines,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-that-joins-on-loopback.md"),
+    ),
+    pytest.param(
+        a_link_outlasts_a_cut_with_no_relay_left,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),
+    ),
+    pytest.param(
+        a_friend_whose_port_was_taken_is_found_without_the_founder,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),
+    ),
+    a_peer_takes_a_relay_if_its_router_gets_another_address_once_the_founder_is_gone,
+    a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while,
+]
+
+
+@pytest.fixture(scope="module")
+def running(request, tmp_path_factory):
+    yield from all_at_once(request, tmp_path_factory)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_behind_a_router(running, story):
+    running(story)
