@@ -26,15 +26,8 @@ class World:
 
     def disk(self, blocks):
         """A file system with room for so many blocks' weights."""
-        place = self.folder / f"disk-{len(self.disks)}"
-        place.mkdir()
-        script = f'mount -t tmpfs -o size={int(blocks * len(self.parts["block-0"]))} none "$0" && echo && exec cat'
-        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-        keeper = subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script, place], **pipes)
-        self.keepers.enter_context(keeper)
-        if not keeper.stdout.readline():
-            pytest.skip(f"no mount namespaces: {keeper.stderr.read().decode()}")
-        self.disks.append(Path(f"/proc/{keeper.pid}/root{place}"))
+        size = int(blocks * len(self.parts["block-0"]))
+        self.disks.append(small_disk(self.keepers, self.folder / f"disk-{len(self.disks)}", size))
         return self.disks[-1]
 
     def serve(self, disk, args):
@@ -58,6 +51,17 @@ class World:
     def answers(self):
         question = f"generate --json --join {self.founder.address} --weights {self.folder}/whole --ids 1,2 --max-tokens 4 --temperature 0"
         return self.digest in run(*question.split()).stdout.decode()
+
+
+def small_disk(keepers, place, size):
+    place.mkdir()
+    script = f'mount -t tmpfs -o size={size} none "$0" && echo && exec cat'
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    keeper = subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script, place], **pipes)
+    keepers.enter_context(keeper)
+    if not keeper.stdout.readline():
+        pytest.skip(f"no mount namespaces: {keeper.stderr.read().decode()}")
+    return Path(f"/proc/{keeper.pid}/root{place}")
 
 
 def parts(disk):

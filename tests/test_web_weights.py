@@ -2,11 +2,14 @@
 
 import http.server
 import json
+import math
 import threading
 import time
+from contextlib import ExitStack
 
 import pytest
 from harness import ENVIRONMENT, Process, reference, run, until
+from test_small_disks import small_disk
 
 MODEL = "--model hf:ada/fish"
 
@@ -100,3 +103,32 @@ def test_peers_that_have_their_weights_come_back_while_the_hub_is_closed(hub, se
     for peer in [volunteer, founder]:
         peer.kill()
         assert serve(peer.args.removeprefix("serve")).until("serving")
+
+
+def widened(files, filling):
+    """The model with blocks of two chunks. Block 0's last tensor is made of `filling`."""
+    config, stored = json.loads(files["config.json"]), files["model.safetensors"]
+    header, body = json.loads(stored[8 : 8 + int.from_bytes(stored[:8], "little")]), b""
+    header.pop("__metadata__", None)
+    inner = 2**17 // config["hidden_size"]
+    for name, tensor in header.items():
+        if ".mlp." in name:
+            tensor["shape"]["down_proj" in name] = inner
+        data = (filling if "layers.0.mlp.down_proj" in name else b"\0") * 4 * math.prod(tensor["shape"])
+        tensor["data_offsets"], body = [len(body), len(body) + len(data)], body + data
+    head, config["intermediate_size"] = json.dumps(header).encode(), inner
+    return files | {"config.json": json.dumps(config).encode(), "model.safetensors": len(head).to_bytes(8, "little") + head + body}
+
+
+def test_a_block_stays_of_which_the_server_now_has_only_the_start(hub, serve, tmp_path):
+    hub.commits[0] = widened(hub.commits[0], b"\0")
+    with ExitStack() as keepers:
+        disk = small_disk(keepers, tmp_path / "disk", 2_500_000)
+        command = f"{MODEL} --join {serve(f'{MODEL} --span 0').address} --weights {disk}"
+        peer = serve(f"{command} --blocks 0..1")
+        peer.until("serving")
+        peer.kill()
+        hub.commits[0] = widened(hub.commits[0], b"\1")
+        peer = serve(f"{command} --blocks 1..2")
+        until(lambda: "block 0 stays" in peer.stderr() or "deleted block 0" in peer.stderr())
+        assert any(disk.glob("*/block-0"))

@@ -11,9 +11,10 @@ A test of the operator's tools then had a second peer on the same cache delete t
 **Fix.** A peer deletes one part at a time, and only after a write has failed (`crates/net/src/weights/room.rs`). It first locks the part's file, which fails if any process has reserved it. Another node must then give each chunk's hash
 under a fresh key, from a copy that it has synced. No proof is given from a locked file. So of any peers that delete a part, the last to lock it had its proof from one that keeps it, and a peer on the same folder proves nothing.
 
+The model's web server must give every chunk. At first only one was tried, and an independent test lost a block to a fine-tune of the same size at that URL.
 An advert would not have done as proof, since a peer may serve from memory what its disk has lost. With no room, a peer goes back to its earlier blocks and says why. One with `--blocks` stays up, to pass its last copies on.
 
 **Test.** `crates/net/src/weights/room_tests.rs`, and `tests/test_small_disks.py`, which restarts seeded sets of peers on small disks.
 
-**Cost.** Each deleted part takes a survey, and one reading on both sides. A node of an earlier build gives no proofs. A stranger who has proved a copy may still delete it afterwards.
+**Cost.** Each deleted part takes a survey, and one reading on both sides, or a download. A node of an earlier build gives no proofs. A stranger who has proved a copy may still delete it afterwards.
 Nothing is deleted on a file system without locks. The share modes that stand in for locks on Windows have not been run.

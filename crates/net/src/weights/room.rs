@@ -30,9 +30,9 @@ pub async fn make_room(node: &NodeOptions, parts: Vec<Part>, mut sources: Vec<Co
     let kept = parts.first().copied();
     for part in parts {
         let Some(spare) = on_disk(node, move |it| it.lock_spare(part).map(Arc::new)).await? else { continue };
-        let first = spare.chunks.first().copied();
+        let chunks = spare.chunks.clone();
         let is_on_the_web =
-            on_disk(node, move |it| first.is_some_and(|chunk| it.download_chunk(chunk).is_ok()));
+            on_disk(node, move |it| chunks.into_iter().all(|chunk| it.download_chunk(chunk).is_ok()));
         let has_copy = is_on_the_web.await? || is_elsewhere(node, &spare, &mut sources).await;
         if has_copy && spawn_blocking(move || spare.delete()).await?.is_ok() {
             tracing::warn!("the disk is full; deleted {part}, which can be fetched again");
