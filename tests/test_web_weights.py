@@ -132,3 +132,12 @@ def test_a_block_stays_of_which_the_server_now_has_only_the_start(hub, serve, tm
         peer = serve(f"{command} --blocks 1..2")
         until(lambda: "block 0 stays" in peer.stderr() or "deleted block 0" in peer.stderr())
         assert any(disk.glob("*/block-0"))
+
+
+def test_a_founder_passes_weights_on_once_the_hub_is_back_with_its_history_squashed(hub, serve, tmp_path):
+    command = f"{MODEL} --span 0 --data {tmp_path}/founder"
+    serve(command).kill()
+    hub.commits, hub.is_closed = [{}, hub.commits[0]], True
+    founder = serve(command)
+    hub.is_closed = False
+    assert serve(f"--join {founder.address} --blocks 1..2").until("serving")

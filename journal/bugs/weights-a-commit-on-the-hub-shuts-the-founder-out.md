@@ -7,6 +7,7 @@
 **Cause.** `main` was read anew at each start, and at each renewal of a link.
 
 **Fix.** The revision is resolved once, by `X-Repo-Commit`, and the commit is kept in `swarm.json`. Saved hashes stay under the name that the user gave, so nothing is hashed again.
+If the commit is gone, as an independent test made it by a squash, the named revision is read, and the hashes decide.
 A new volunteer may read a commit that differs only in its text settings, and gets those from peers.
 
 **Test.** `test_a_founder_comes_back_to_its_commit` and `test_a_volunteer_joins_by_a_name_whose_template_has_been_mended_since` in `tests/test_web_weights.py`.

@@ -43,6 +43,7 @@ use origin::Origin;
 use rayon::prelude::*;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::OnceLock;
 use store::Store;
 
 /// A checkpoint, of which this machine may have all, some or nothing.
@@ -55,7 +56,7 @@ pub struct Checkpoint {
     /// Where fetched chunks are kept. A checkpoint that is all in the user's files needs none.
     store: Option<Store>,
     /// Its own files, if the user named them.
-    origin: Option<Origin>,
+    origin: OnceLock<Origin>,
 }
 
 impl Checkpoint {
@@ -74,19 +75,24 @@ impl Checkpoint {
             manifest,
             manifest_bytes: bytes,
             store,
-            origin: None,
+            origin: OnceLock::new(),
         })
     }
 
-    /// See [`Model::with_origin`](crate::Model::with_origin).
-    pub(crate) fn set_origin(&mut self, files: Outline) -> Result<(), ModelError> {
+    /// See [`Model::with_origin`](crate::Model::with_origin). The first files that it takes stay.
+    pub fn set_origin(&self, files: Outline) -> Result<(), ModelError> {
         if !self.manifest.has_shape_of(&files.manifest) {
             return Err(files.mismatch(&self.name));
         }
-        self.origin = Some(files.origin);
         // A fine-tune has the same shape. Better to say so now than to refuse each of its chunks later.
-        self.download_chunk(Chunk { part: Part::Block(self.manifest.config.blocks() - 1), index: 0 })
-            .map(drop)
+        let chunk = Chunk { part: Part::Block(self.manifest.config.blocks() - 1), index: 0 };
+        self.download_from(
+            Some(&files.origin),
+            chunk,
+            &mut vec![0; self.chunk_bytes(chunk).unwrap_or_default()],
+        )?;
+        self.origin.get_or_init(|| files.origin);
+        Ok(())
     }
 
     /// The BLAKE3 hash of the manifest, and so of every weight and setting.
@@ -106,12 +112,12 @@ impl Checkpoint {
 
     /// Whether its own files are on a web server that the user named.
     pub fn is_on_the_web(&self) -> bool {
-        self.origin.as_ref().is_some_and(|origin| origin.is_remote)
+        self.origin.get().is_some_and(|origin| origin.is_remote)
     }
 
     /// The commit at which its files are read, if they are on the Hub.
     pub fn commit(&self) -> Option<&str> {
-        self.origin.as_ref()?.commit.as_deref()
+        self.origin.get()?.commit.as_deref()
     }
 
     /// The parts that a holder of `blocks` computes with. The last block's holder samples, as a client does.
@@ -178,7 +184,7 @@ impl Checkpoint {
     }
 
     fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
-        let read = match (&self.origin, &self.store) {
+        let read = match (self.origin.get(), &self.store) {
             (Some(files @ Origin { is_remote: false, .. }), _) => files.read(chunk, bytes),
             (_, Some(store)) => store.read(chunk, bytes),
             _ => return false,
@@ -187,9 +193,18 @@ impl Checkpoint {
     }
 
     fn download(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
+        self.download_from(self.origin.get(), chunk, bytes)
+    }
+
+    fn download_from(
+        &self,
+        origin: Option<&Origin>,
+        chunk: Chunk,
+        bytes: &mut [u8],
+    ) -> Result<(), ModelError> {
         let part = chunk.part;
-        let Some(origin @ Origin { is_remote: true, .. }) = &self.origin else {
-            let own = self.origin.as_ref().map(|origin| origin.path.clone());
+        let Some(origin @ Origin { is_remote: true, .. }) = origin else {
+            let own = origin.map(|origin| origin.path.clone());
             let path = own.or_else(|| self.store.as_ref().map(|store| store.path(part))).unwrap_or_default();
             return Err(ModelError::Damaged { part, path });
         };

@@ -91,15 +91,22 @@ impl Outline {
         let manifest_bytes = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
         let hash = blake3::hash(&manifest_bytes).into();
         let store = dir.map(|dir| Store::new(dir, hash));
-        Ok(Checkpoint { name, manifest, manifest_bytes, hash, store, origin: Some(origin) })
+        Ok(Checkpoint { name, manifest, manifest_bytes, hash, store, origin: origin.into() })
     }
 
     /// A model of this shape with no weights and no identity, which is good only for its
     /// [footprint](Model::footprint) and for [timing](Model::measure).
     pub fn into_sketch(self) -> Model {
         let Outline { name, manifest, .. } = self;
-        Checkpoint { name, manifest, manifest_bytes: Vec::new(), hash: [0; 32], store: None, origin: None }
-            .into()
+        Checkpoint {
+            name,
+            manifest,
+            manifest_bytes: Vec::new(),
+            hash: [0; 32],
+            store: None,
+            origin: Default::default(),
+        }
+        .into()
     }
 
     /// The error for files that are not of the swarm's model.

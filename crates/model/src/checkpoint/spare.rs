@@ -36,7 +36,7 @@ impl SparePart {
 impl Checkpoint {
     /// The blocks that could be loaded with no fetch, in order. It goes by the files' lengths, and so misses damage.
     pub fn stored_blocks(&self) -> Vec<u16> {
-        let is_stored = |part: Part| match (&self.origin, &self.store) {
+        let is_stored = |part: Part| match (self.origin.get(), &self.store) {
             (Some(Origin { is_remote: false, .. }), _) => true,
             (_, Some(store)) => {
                 fs::metadata(store.path(part)).is_ok_and(|file| file.len() >= self.manifest.part(part).bytes)
@@ -71,7 +71,7 @@ impl Checkpoint {
 
     /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is not about to be deleted.
     pub fn read_lasting_chunk(&self, chunk: Chunk) -> Option<Vec<u8>> {
-        let _lock = match (&self.origin, &self.store) {
+        let _lock = match (self.origin.get(), &self.store) {
             (Some(Origin { is_remote: false, .. }), _) | (_, None) => None,
             (_, Some(store)) => Some(store.sync(chunk.part).ok()?),
         };

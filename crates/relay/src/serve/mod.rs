@@ -145,6 +145,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
     options.last_span = last_span.as_ref().and_then(LastSpan::load);
     memory.pin(&swarm, &options.node)?;
+    memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
     let offer = Offer::of(&options);

@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
-use std::{fs, io};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
@@ -154,7 +156,25 @@ impl Memory {
     /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
     pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
         let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
-        Outline::read_at(spec, pin.and_then(|pin| pin.commit.as_deref()))
+        read_outline(spec, pin.and_then(|pin| pin.commit.as_deref()))
+    }
+
+    /// If `model` was opened without its files on the web, a thread asks for them until it has them.
+    pub fn wait_for_web(&self, model: Arc<Model>) {
+        let is_without = model.checkpoint().is_some_and(|it| it.is_fetched() && !it.is_on_the_web());
+        let Some(Pin { web: Some(spec), commit, .. }) = self.pin.clone().filter(|_| is_without) else {
+            return;
+        };
+        thread::spawn(move || {
+            for doublings in 1.. {
+                thread::sleep(Duration::from_secs(1 << doublings.min(8)));
+                if let Ok(files) = read_outline(&spec, commit.as_deref())
+                    && model.checkpoint().is_some_and(|it| it.set_origin(files).is_ok())
+                {
+                    return;
+                }
+            }
+        });
     }
 
     /// The pinned model, if that came from `spec`, whose server has just failed with `error`.
@@ -417,6 +437,14 @@ impl Memory {
         // A cache that cannot be written is no reason to stop, nor one that is up to date to wait for the disk.
         let _ = (!relay_disk::holds(&path, bytes)).then(save);
         Ok(())
+    }
+}
+
+/// A commit is gone once its history is squashed. The latest may have the same files, which their hashes will show.
+fn read_outline(spec: &ModelSpec, commit: Option<&str>) -> Result<Outline, ModelError> {
+    match Outline::read_at(spec, commit) {
+        Err(_) if commit.is_some() => Outline::read(spec),
+        read => read,
     }
 }
 
