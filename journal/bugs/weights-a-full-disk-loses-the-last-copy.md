@@ -18,3 +18,4 @@ An advert would not have done as proof, since a peer may serve from memory what 
 
 **Cost.** Each deleted part takes a survey, and one reading on both sides, or a download. A node of an earlier build gives no proofs. A stranger who has proved a copy may still delete it afterwards.
 Nothing is deleted on a file system without locks. The share modes that stand in for locks on Windows have not been run.
+A peer that is paused while it has a part locked holds up any peer on the same folder that needs the part, which does not say why it waits. An independent test showed that by aiming the pause.
