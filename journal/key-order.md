@@ -15,3 +15,5 @@ Only the last was built. The library still compiles each schema first, so it alo
 
 Two orders are kept on purpose, since neither loses anything. A JSON answer's required keys keep theirs, because callers put reasons before conclusions and the model is not shown the
 schema. Keys that a schema does not name wait for the required ones, or a weak model would write only those.
+
+The second did lose keys, and the first changed valid answers. [Both were given up](valid-spellings.md), with the library's rules for strings and numbers.

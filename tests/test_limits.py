@@ -54,17 +54,17 @@ def test_settings_do_not_stop_a_request_that_generates_nothing(gateway):
 
 
 def test_an_answer_that_slips_through_its_grammar_is_an_error_and_never_finished(talker):
-    # The grammar compiler overlooks `prefixItems` beside `additionalItems`. With `enum`, the array is left to it.
-    schema = {"type": "array", "prefixItems": [{"const": 1}], "additionalItems": False, "items": {"const": 2}, "minItems": 1, "maxItems": 1, "enum": [[1], [2]]}
+    # These unions multiply beyond what rules are written for, so the grammar allows more. The model then says `false`.
+    schema, eager = {"type": "boolean", "const": True, "allOf": [{"anyOf": [{}, {}]}] * 30}, {"logit_bias": {ord("f"): 100}}
     for echo in [False, True]:
-        response = talker.post(prompt="né", response_format=form(schema), echo=echo)
+        response = talker.post(prompt="né", response_format=form(schema), echo=echo, **eager)
         assert refusal(response) == (400, "schema_not_followed", "response_format")
-    stream = talker.post(prompt="a", response_format=form(schema), stream=True).read().decode()
+    stream = talker.post(prompt="a", response_format=form(schema), stream=True, **eager).read().decode()
     assert "schema_not_followed" in stream and '"stop"' not in stream and "[DONE]" not in stream
 
     def call(strict):
         function = {"name": "f", "strict": strict, "parameters": {"properties": {"x": schema}, "required": ["x"]}}
-        return talker.post("chat/completions", messages=HELLO, tools=[function], tool_choice="required", parallel_tool_calls=False)
+        return talker.post("chat/completions", messages=HELLO, tools=[function], tool_choice="required", parallel_tool_calls=False, **eager)
 
     assert [refusal(call(True)), call(False).status] == [(400, "schema_not_followed", "tools"), 200]
 

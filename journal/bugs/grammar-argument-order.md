@@ -11,5 +11,4 @@ lines. Nested objects and the optional keys of a JSON answer were lost in the sa
 
 **Test.** `crates/model/src/grammar/tests/key_order.rs`.
 
-**Left.** The schema's order still binds within an object that has `patternProperties`, `const` or `enum`, or that is open and bounds the number of its keys. It binds a whole schema that refers
-by anchor, that has a branch which no value follows, or whose rules would pass 4 MiB.
+[Some objects still kept the order](grammar-key-order-still-loses-arguments.md) after this.

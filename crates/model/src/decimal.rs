@@ -7,10 +7,10 @@ use std::cmp::Ordering;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Decimal {
     /// -1, 0 or 1.
-    sign: i8,
+    pub(crate) sign: i8,
     /// Neither the first nor the last is a zero.
-    digits: String,
-    point: i128,
+    pub(crate) digits: String,
+    pub(crate) point: i128,
 }
 
 impl Decimal {

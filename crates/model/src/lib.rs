@@ -55,6 +55,7 @@ mod reference;
 mod sampler;
 mod sampling;
 pub mod sandbox;
+mod schema;
 mod seeded;
 mod shortlist;
 mod spec;

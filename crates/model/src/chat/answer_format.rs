@@ -1,9 +1,10 @@
 //! The markup of one answer. A grammar holds the model to it, and a reader takes it apart.
 
-use super::parameter::{Parameter, ValueKind};
+use super::parameter::Parameters;
 use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, harmony};
 use crate::{Model, Tool};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::sync::Arc;
 
 /// How the answer to one prompt is written. The default is plain text, as after a prompt that is no conversation.
@@ -73,9 +74,7 @@ impl AnswerFormat {
         marks_thoughts || self.calls.as_ref().is_some_and(|calls| calls.mentions(spelling))
     }
 
-    pub(super) fn value_kind(&self, tool: &str, parameter: &str) -> ValueKind {
-        let tool = self.tools.iter().find(|it| it.name == tool);
-        tool.and_then(|tool| Parameter::named(parameter, &tool.parameters))
-            .map_or(ValueKind::Any, |it| it.kind())
+    pub(super) fn parameters(&self, tool: &str) -> Parameters<'_> {
+        Parameters(self.tools.iter().find(|it| it.name == tool).map_or(&Value::Null, |tool| &tool.parameters))
     }
 }

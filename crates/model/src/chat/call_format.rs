@@ -3,6 +3,7 @@
 use super::message::CallShape;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// Calls are written as `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,23 @@ pub(crate) struct ArgumentTags {
     pub before_string: String,
     pub before_json: String,
     pub close: String,
+    /// How the template writes `null`, `true` and `false`. Many write them as Python does.
+    pub own_words: [String; 3],
+}
+
+impl ArgumentTags {
+    pub const JSON_WORDS: [&str; 3] = ["null", "true", "false"];
+
+    /// Whether they say of each value if it is a string.
+    pub fn mark_strings(&self) -> bool {
+        self.before_string != self.before_json
+    }
+
+    /// Each spelling of `null`, `true` and `false`, with its value.
+    pub fn words(&self) -> impl Iterator<Item = (&str, Value)> {
+        let spellings = Self::JSON_WORDS.into_iter().chain(self.own_words.iter().map(String::as_str));
+        spellings.zip([Value::Null, true.into(), false.into()].into_iter().cycle())
+    }
 }
 
 /// What a template does about tools.

@@ -1,91 +1,80 @@
 //! A tool's parameters, for models that write each argument in tags. A string has no quotes there, so only the schema
 //! can tell the number 7 from the text "7".
 
-use serde_json::Value;
+use crate::schema::{Choice, Schema, TooLarge};
+use indexmap::IndexSet;
+use serde_json::{Value, json};
 
-/// Keywords that allow any value.
-const ANNOTATIONS: [&str; 8] =
-    ["description", "title", "default", "examples", "deprecated", "$comment", "$schema", "$id"];
-/// How many references and unions deep a string is looked for. A deeper one is written as JSON.
-const DEEPEST: usize = 3;
-/// The same, for the choices of one union.
-const MOST_CHOICES: usize = 8;
-
-pub(crate) struct Parameter<'a> {
-    pub schema: &'a Value,
-    /// The schemas of which a value must follow one.
-    pub choices: Vec<&'a Value>,
-}
+/// The schema of all of a tool's arguments.
+#[derive(Clone, Copy)]
+pub(crate) struct Parameters<'a>(pub &'a Value);
 
 /// How a parameter's value is written.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum ValueKind {
     /// A string, as it is.
     Text,
-    /// The same, or `null`.
-    TextOrNull,
-    /// JSON, or else a string as it is.
-    Any,
+    /// Anything but a string.
     Json,
+    Either,
 }
 
-impl<'a> Parameter<'a> {
-    /// `root` is the schema of all of a tool's arguments.
-    pub fn named(name: &str, root: &'a Value) -> Option<Parameter<'a>> {
-        let schema = root["properties"].get(name)?;
-        Some(Parameter { schema, choices: choices(schema, root, DEEPEST) })
-    }
-
-    pub fn kind(&self) -> ValueKind {
-        if keywords(self.schema).next().is_none() {
-            return ValueKind::Any;
-        }
-        let types: Vec<&str> = self.choices.iter().flat_map(|choice| types(choice)).collect();
-        match types.iter().all(|&name| name == "string" || name == "null") && types.contains(&"string") {
-            true if types.contains(&"null") => ValueKind::TextOrNull,
-            true => ValueKind::Text,
-            false => ValueKind::Json,
+impl<'a> Parameters<'a> {
+    /// What is known before the value has come.
+    pub fn kind(self, key: &str) -> ValueKind {
+        match self.types(key).unwrap_or_default()[..] {
+            ["string"] => ValueKind::Text,
+            ref types if types.is_empty() || types.contains(&"string") => ValueKind::Either,
+            // Under an outline, nothing binds the other keys.
+            _ if !self.keys().contains(key) => ValueKind::Either,
+            _ => ValueKind::Json,
         }
     }
-}
 
-/// The keywords of `schema` that rule some values out.
-pub(crate) fn keywords(schema: &Value) -> impl Iterator<Item = &str> {
-    let all = schema.as_object().into_iter().flat_map(|fields| fields.keys());
-    all.map(String::as_str).filter(|keyword| !ANNOTATIONS.contains(keyword))
-}
+    /// What a whole `text` is, if it also spells `json`. That wins where both follow the schema. It is `Either` if the other arguments decide.
+    pub fn kind_of(self, key: &str, text: &str, json: &Value) -> ValueKind {
+        let mut schema = Schema::new(self.0);
+        let mut judge = || {
+            let (mut is_json, mut is_text) = (false, false);
+            for choice in schema.choices(&[self.0])? {
+                let schemas = schema.of_key(&choice, key)?;
+                match schema.follows(json, &schemas)? {
+                    true => is_json = true,
+                    false => is_text |= schema.follows(&text.into(), &schemas)?,
+                }
+            }
+            Ok::<_, TooLarge>((is_json, is_text))
+        };
+        match judge() {
+            Ok((true, true)) => ValueKind::Either,
+            Ok((false, true)) => ValueKind::Text,
+            _ => ValueKind::Json,
+        }
+    }
 
-/// The values that `schema` lists, if it allows no others.
-pub(crate) fn listed_values(schema: &Value) -> Option<&[Value]> {
-    schema.get("const").map(std::slice::from_ref).or(schema["enum"].as_array().map(Vec::as_slice))
-}
+    pub fn allow(self, arguments: &Value) -> bool {
+        Schema::new(self.0).follows(arguments, &[self.0]).unwrap_or(false)
+    }
 
-/// The types that `schema` allows. `other` stands for any that we need not tell apart.
-pub(crate) fn types(schema: &Value) -> Vec<&str> {
-    let named: Option<Vec<&str>> = match &schema["type"] {
-        Value::String(name) => Some(vec![name]),
-        names => names.as_array().map(|names| names.iter().filter_map(Value::as_str).collect()),
-    };
-    let Some(values) = listed_values(schema) else { return named.unwrap_or(vec!["other"]) };
-    let type_of = |value: &Value| match value {
-        Value::String(_) => "string",
-        Value::Null => "null",
-        _ => "other",
-    };
-    let is_named = |name: &&str| *name == "other" || named.as_ref().is_none_or(|named| named.contains(name));
-    values.iter().map(type_of).filter(is_named).collect()
-}
+    /// A schema with only the names and the types, which is all that a reader relies on.
+    pub fn outline(self) -> Value {
+        let typed = |key| {
+            let types = self.types(key).unwrap_or_default();
+            (key, if types.is_empty() { json!({}) } else { json!({"type": types}) })
+        };
+        json!({"type": "object", "properties": Value::from_iter(self.keys().into_iter().map(typed))})
+    }
 
-/// Opens references and unions, which is how Pydantic and Zod write enums and optional values.
-fn choices<'a>(schema: &'a Value, root: &'a Value, depth: usize) -> Vec<&'a Value> {
-    let target = || root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?).map(std::slice::from_ref);
-    let inner = match keywords(schema).take(2).collect::<Vec<_>>()[..] {
-        ["$ref"] => target(),
-        ["anyOf"] => schema["anyOf"].as_array().map(Vec::as_slice),
-        _ => None,
-    };
-    match inner.filter(|inner| depth > 0 && inner.len() <= MOST_CHOICES) {
-        Some(inner) => inner.iter().flat_map(|choice| choices(choice, root, depth - 1)).collect(),
-        None => vec![schema],
+    fn keys(self) -> IndexSet<&'a str> {
+        Schema::new(self.0).choices(&[self.0]).unwrap_or_default().iter().flat_map(Choice::keys).collect()
+    }
+
+    fn types(self, key: &str) -> Result<Vec<&'static str>, TooLarge> {
+        let (mut schema, mut types) = (Schema::new(self.0), IndexSet::new());
+        for choice in schema.choices(&[self.0])? {
+            let schemas = schema.of_key(&choice, key)?;
+            types.extend(schema.choices(&schemas)?.iter().flat_map(Choice::types));
+        }
+        Ok(types.into_iter().collect())
     }
 }

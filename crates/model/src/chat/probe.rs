@@ -15,6 +15,7 @@ const NAMES: [&str; 2] = ["zq_first", "zq_second"];
 const DESCRIPTION: &str = "zq_description";
 const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
 const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
+const WORDS: &str = r#"{"zq_null":null,"zq_true":true,"zq_false":false}"#;
 const ANSWER: &str = "Zq_Z";
 /// Real templates write a few kilobytes for them. What is read off is searched for at each token of an answer.
 const LONGEST_TEXT: usize = 64 << 10;
@@ -111,10 +112,16 @@ impl Probe<'_> {
         // A value must end with a tag, and with a letter that JSON does not have outside its strings.
         let is_usable = close.trim_start_matches('\n').starts_with('<')
             && [open, before_string, before_json, &format.close].iter().all(|part| !part.is_empty());
+        let with_words = self.render("", &[WORDS]).unwrap_or_default();
+        let own_words = ArgumentTags::JSON_WORDS.map(|word| {
+            let after_key = with_words.split_once(&format!("zq_{word}{before_json}"));
+            let own = after_key.and_then(|(_, rest)| Some(rest.split_once(close)?.0));
+            own.filter(|own| !own.is_empty() && own.chars().all(char::is_alphabetic)).unwrap_or(word).into()
+        });
         let [open, before_string, before_json, close] =
             [open, before_string, before_json, close].map(Into::into);
         is_usable.then_some(CallFormat {
-            tags: Some(ArgumentTags { open, before_string, before_json, close }),
+            tags: Some(ArgumentTags { open, before_string, before_json, close, own_words }),
             ..format
         })
     }

@@ -2,10 +2,6 @@
 
 use serde_json::{Value, json};
 
-/// Patterns. Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
-pub const ITEM_SEPARATOR: &str = ", ?";
-pub const KEY_SEPARATOR: &str = ": ?";
-
 /// A constraint cannot be compiled, or cannot be followed any further.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{problem}")]
@@ -20,12 +16,9 @@ pub fn error(field: &'static str, problem: impl ToString) -> GrammarError {
     GrammarError { field, problem: problem.to_string() }
 }
 
-/// The library's own rule for JSON that follows `schema`. Unless `is_strict`, keywords that it cannot enforce are skipped.
-pub fn library_json(mut schema: Value, is_strict: bool) -> String {
-    schema["x-guidance"] = json!({
-        "whitespace_flexible": false, "item_separator": ITEM_SEPARATOR, "key_separator": KEY_SEPARATOR,
-        "lenient": !is_strict,
-    });
+/// The library's own rule for JSON that follows `schema`. It does not compile if a keyword cannot be enforced.
+pub fn library_json(mut schema: Value) -> String {
+    schema["x-guidance"] = json!({"whitespace_flexible": false});
     format!("%json {schema}")
 }
 

@@ -13,6 +13,8 @@ use std::sync::Arc;
 const LONGEST_TOKEN: usize = 255;
 /// A matcher gets new fuel only with a mask, so a replay computes one after so many tokens.
 const TOKENS_PER_REFUEL: usize = 16;
+/// The ways in which an answer may go on at one place. Each object of a union takes several.
+const MOST_ITEMS_IN_ROW: usize = 20_000;
 
 /// The compiled grammars, and a copy of one for each answer that is being written. Each has an id.
 #[derive(Default)]
@@ -108,5 +110,6 @@ fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
         Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 1, end), &words)));
     let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
     factory.quiet().limits_mut().verbose_errors = false;
+    factory.limits_mut().max_items_in_row = MOST_ITEMS_IN_ROW;
     factory
 }

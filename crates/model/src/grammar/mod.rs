@@ -5,12 +5,17 @@
 
 mod any_order;
 mod drafts;
+mod formats;
 mod lark;
 mod matchers;
+mod numbers;
 mod objects;
 mod pool;
+mod rewrite;
 mod schema_limits;
+mod strings;
 mod tagged;
+mod terminal;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -19,10 +24,11 @@ pub use self::lark::GrammarError;
 use self::lark::error;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
+use self::objects::{PUNCTUATION, Writer};
 use self::pool::{Handle, Pool, Recipe, Tenant};
-use self::tagged::{Rigour, TaggedRules};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
+use crate::chat::parameter::Parameters;
 use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -31,6 +37,8 @@ use std::thread;
 
 /// Enough for the deepest schema within `schema_limits`. It is only address space until a schema goes that deep.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
+/// How many levels of values a schema binds. The first bounds the stack, and each other is tried if the rules are still too large.
+const LEVELS: [usize; 4] = [200, 4, 2, 1];
 
 /// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
 pub struct GrammarCompiler {
@@ -65,14 +73,6 @@ struct Compiled {
 struct Compilation<'a> {
     compiler: &'a GrammarCompiler,
     tenant: Tenant,
-}
-
-/// What JSON is written for.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Arguments,
-    /// Its required keys keep the schema's order, in which callers put reasons before conclusions. None is lost by that.
-    Answer,
 }
 
 impl GrammarCompiler {
@@ -122,7 +122,7 @@ impl Compilation<'_> {
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => Some(
-                self.json_rule(schema, true, Purpose::Answer)
+                self.rules("json", schema.clone(), true, None)
                     .map_err(|problem| error("response_format", problem))?,
             ),
         };
@@ -131,13 +131,13 @@ impl Compilation<'_> {
             && !matches!(chat.tool_choice, ToolChoice::Named(_))
             && !end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
-        let mut lark = turn::rules(chat, format, &Ending { json, tools: names, may_repeat })?;
+        let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
+        let mut lark = turn::rules(chat, format, &ending)? + PUNCTUATION + &json.unwrap_or_default();
+        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
         for (index, tool) in tools.iter().enumerate() {
-            let name = format!("arguments_{index}");
-            lark += &match format.calls.as_ref().and_then(|calls| calls.tags.as_ref()) {
-                Some(tags) => self.tagged_rules(&name, tool, tags)?,
-                None => format!("{name}: {}\n", self.arguments_rule(tool)?),
-            };
+            lark += &self
+                .rules(&format!("arguments_{index}"), rewrite::arguments(&tool.parameters), tool.strict, tags)
+                .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
         }
         let field = if tools.is_empty() { "response_format" } else { "tools" };
         let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
@@ -148,56 +148,44 @@ impl Compilation<'_> {
         Ok(Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new() })
     }
 
-    /// Defines `name` as the arguments of `tool`, each in `tags`.
-    fn tagged_rules(&self, name: &str, tool: &Tool, tags: &ArgumentTags) -> Result<String, GrammarError> {
-        let define = |rigour| {
-            // The limits hold for the schema as a whole, though its parameters are compiled one by one.
-            if rigour != Rigour::Names {
-                self.json_rule(&tool.parameters, tool.strict, Purpose::Arguments)?;
-            }
-            let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict, Purpose::Arguments);
-            let rules = TaggedRules { tags, schema: &tool.parameters, rigour, json_rule }.define(name)?;
-            self.tenant.compile(None, &format!("start: {name}\n{rules}{}", turn::TEXT)).map(|()| rules)
-        };
-        let rules = if tool.strict {
-            define(Rigour::Strict)
-        } else {
-            define(Rigour::Lax).or_else(|_| define(Rigour::Names))
-        };
-        rules.map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
-    }
-
-    fn arguments_rule(&self, tool: &Tool) -> Result<String, GrammarError> {
-        let mut schema = tool.parameters.clone();
-        schema["type"] = "object".into();
-        // A function takes no arguments but those that it lists, though its schema seldom says so.
-        let says_more =
-            ["additionalProperties", "allOf", "anyOf", "oneOf", "$ref"].map(|key| schema.get(key).is_some());
-        if schema.get("properties").is_some() && !says_more.contains(&true) {
-            schema["additionalProperties"] = false.into();
+    /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags`. Unless `is_strict`, keywords that cannot be
+    /// enforced are skipped. Where the rules would be too large they allow more, and never less.
+    fn rules(
+        &self,
+        name: &str,
+        mut schema: Value,
+        is_strict: bool,
+        tags: Option<&ArgumentTags>,
+    ) -> Result<String, String> {
+        let refusal = |problem: String| format!("the schema cannot be enforced: {problem}");
+        let is_exact = schema_limits::check_written(&mut schema);
+        if is_strict {
+            // The library knows each keyword that no grammar enforces, and shows that no value follows two choices of a `oneOf`.
+            is_exact
+                .and_then(|()| schema_limits::check(&schema))
+                .and_then(|()| {
+                    self.tenant.compile(None, &format!("start: {}", lark::library_json(schema.clone())))
+                })
+                .map_err(refusal)?;
         }
-        self.json_rule(&schema, tool.strict, Purpose::Arguments)
-            .or_else(|problem| {
-                if tool.strict {
-                    Err(problem)
-                } else {
-                    self.json_rule(&json!({"type": "object"}), true, Purpose::Arguments)
-                }
-            })
-            .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
-    }
-
-    /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
-    fn json_rule(&self, schema: &Value, is_strict: bool, purpose: Purpose) -> Result<String, String> {
-        let mut schema = schema.clone();
-        schema_limits::check_written(&mut schema)
-            .and_then(|()| schema_limits::check(&schema, is_strict))
-            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
-        let compiled = |rule: String| self.tenant.compile(None, &format!("start: {rule}")).map(|()| rule);
-        let in_order = compiled(lark::library_json(schema.clone(), is_strict))
-            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
-        let in_any_order = objects::rule(&schema, is_strict, purpose == Purpose::Answer);
-        Ok(in_any_order.and_then(|rule| compiled(rule).ok()).unwrap_or(in_order))
+        rewrite::describe_listed(&mut schema);
+        // `None` if no value follows the schema.
+        let define = |schema: &Value, levels| {
+            let mut writer = Writer::new(schema, name, is_strict, levels);
+            let body = match tags {
+                Some(tags) => tagged::arguments(&mut writer, tags),
+                None => writer.value(vec![schema]),
+            };
+            let Some(body) = body.map_err(|_| "it is too large")? else { return Ok(None) };
+            let rules = format!("{name}: {body}\n{}", writer.rules);
+            self.tenant.compile(None, &format!("start: {name}\n{rules}{PUNCTUATION}")).map(|()| Some(rules))
+        };
+        let rules = match LEVELS.into_iter().find_map(|levels| define(&schema, levels).ok()) {
+            Some(rules) if is_strict || rules.is_some() => Ok(rules),
+            _ if tags.is_some() => define(&Parameters(&schema).outline(), 1),
+            _ => define(&json!({"type": schema["type"]}), 1),
+        };
+        rules.and_then(|rules| rules.ok_or("no value that follows it can be written".into())).map_err(refusal)
     }
 }
 

@@ -18,9 +18,8 @@ const MOST_REMAINDERS: u64 = 10_000;
 /// A finer `multipleOf` overflows the automaton's arithmetic.
 const MOST_STEP_DIGITS: usize = 8;
 
-/// Unless `is_strict`, keywords that can be enforced only in part are let through.
-pub fn check(schema: &Value, is_strict: bool) -> Result<(), String> {
-    Tally { is_strict, objects: 0, remainders: 1, steps: BTreeSet::new() }.visit(schema, false)
+pub fn check(schema: &Value) -> Result<(), String> {
+    Tally { objects: 0, remainders: 1, steps: BTreeSet::new() }.visit(schema, false)
 }
 
 /// Takes the schema's own text out of it, if it has kept that. It is refused if a number that binds has been rounded.
@@ -47,7 +46,6 @@ fn is_rounded(number: &str) -> bool {
 }
 
 struct Tally {
-    is_strict: bool,
     objects: usize,
     remainders: u64,
     /// Each `multipleOf` as its digits, and how many of them follow the point.
@@ -68,7 +66,7 @@ impl Tally {
                     return Err(format!("it has more than {MOST_OBJECTS} parts"));
                 }
                 json["multipleOf"].as_f64().map_or(Ok(()), |step| self.add_step(step))?;
-                if self.is_strict && counts_unnamed_keys(json) {
+                if counts_unnamed_keys(json) {
                     return Err(
                         "`minProperties` could be met by repeating a key; name them in `required`".into()
                     );

@@ -1,159 +1,121 @@
 //! The rules for a call's arguments, where each is written in tags and a string has no quotes.
 
-use super::any_order::Members;
-use super::lark::{any_of, literal};
-use super::objects::{DEFINITIONS, is_definition, references};
+use super::lark::literal;
+use super::objects::{Forms, Lark, Notation, Writer};
+use super::strings::Spelling;
+use super::terminal::Terminal;
 use crate::chat::ArgumentTags;
-use crate::chat::parameter::{Parameter, ValueKind, keywords, listed_values, types};
-use serde_json::{Value, json};
-use std::collections::HashSet;
+use crate::chat::parameter::{Parameters, ValueKind};
+use crate::schema::Choice;
+use serde_json::Value;
 
-/// Each parameter that refers to definitions is compiled with its own copy of them, so this bounds that work.
-const MOST_COPIES: usize = 16;
+/// A key that the schema does not name. It has no part of a tag.
+const ANY_KEY: &str = r#"[^<>"\x00-\x1F]+"#;
 
-/// How much of a schema to enforce.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Rigour {
-    /// All, or else refuse it.
-    Strict,
-    /// What can be enforced.
-    Lax,
-    /// The names of the parameters, and which are strings.
-    Names,
+/// Lark for all arguments of one tool.
+pub fn arguments(writer: &mut Writer<'_>, tags: &ArgumentTags) -> Lark {
+    let (choices, mut ways) = (writer.schema.choices(&[writer.schema.root])?, Vec::new());
+    for choice in choices.iter().filter(|choice| choice.types().contains(&"object")) {
+        // A key that any choice names is named in all, so that its value is lexed alike in all.
+        let keys = choices.iter().flat_map(Choice::keys).collect();
+        ways.extend(writer.members(choice, keys, &InTags { tags, is_union: choices.len() > 1 })?);
+    }
+    Ok((!ways.is_empty()).then(|| ways.join(" | ")))
 }
 
-/// Writes the rules for one tool.
-pub struct TaggedRules<'a> {
-    pub tags: &'a ArgumentTags,
-    pub schema: &'a Value,
-    pub rigour: Rigour,
-    /// Gives the body of a rule for JSON that follows a schema.
-    pub json_rule: &'a dyn Fn(&Value) -> Result<String, String>,
+struct InTags<'t> {
+    tags: &'t ArgumentTags,
+    /// Whether the arguments as a whole have several choices.
+    is_union: bool,
 }
 
-impl TaggedRules<'_> {
-    /// Defines the rule `name`, and others that begin with it. They need the terminal `TEXT`.
-    pub fn define(&self, name: &str) -> Result<String, String> {
-        let root = ["type", "properties", "required", "additionalProperties", DEFINITIONS[0], DEFINITIONS[1]];
-        self.refuse_others(self.schema, &root)?;
-        let properties = &self.schema["properties"];
-        let required = self.schema["required"].as_array().into_iter().flatten();
-        let required: HashSet<&str> = required.filter_map(Value::as_str).collect();
-        if required.iter().any(|key| properties.get(key).is_none()) {
-            self.refuse("a required argument that is not among `properties`")?;
-        }
-        if properties.is_null() && self.schema["additionalProperties"] != false {
-            return self.any_arguments(name);
-        }
-        let (mut members, mut rules, mut copies) = (Members::default(), String::new(), 0);
-        for (index, key) in properties.as_object().into_iter().flat_map(|fields| fields.keys()).enumerate() {
-            let parameter = Parameter::named(key, self.schema).expect("it is listed");
-            let rule = format!("{name}_{index}");
-            if parameter.schema == false || !self.is_whole_key(key) {
-                self.refuse(&format!("the argument `{key}`"))?;
-                continue;
-            }
-            let value = match parameter.kind() {
-                ValueKind::Json => self.json_value(&rule, parameter.schema, &mut copies)?,
-                ValueKind::Any => self.any_value(&rule),
-                ValueKind::Text | ValueKind::TextOrNull => self.text_value(&rule, &parameter.choices)?,
-            };
-            let open = literal(&format!("{}{key}", self.tags.open));
-            members.add(format!("{open} {rule}"), required.contains(key.as_str()));
-            rules += &value;
-        }
-        Ok(members.define(name) + &rules)
+impl Notation for InTags<'_> {
+    const SPELLING: Spelling = Spelling::Bare;
+    /// It matches only the empty text. The library cannot compile a rule that changes its parameter and has nothing else.
+    const SEPARATOR: &'static str = r"/[^\s\S]/?";
+
+    fn any_key(&self) -> Terminal {
+        let ends = [&self.tags.before_string, &self.tags.before_json];
+        Terminal::regex(ANY_KEY).but(Terminal::AnyOf(ends.map(|end| containing(end)).into()))
     }
 
-    /// For a schema that lists no parameters.
-    fn any_arguments(&self, name: &str) -> Result<String, String> {
-        if self.schema["additionalProperties"].is_object() {
-            self.refuse("`additionalProperties`")?;
+    fn member<'a>(
+        &self,
+        writer: &mut Writer<'a>,
+        keys: Terminal,
+        name: Option<&str>,
+        schemas: Vec<&'a Value>,
+    ) -> Lark {
+        if name.is_some_and(|name| !self.is_whole_key(name)) {
+            return Ok(None);
         }
-        let (open, value) = (literal(&self.tags.open), format!("{name}_value"));
-        Ok(format!("{name}: ({open} /[A-Za-z0-9_.-]{{1,64}}/ {value})*\n{}", self.any_value(&value)))
-    }
-
-    fn any_value(&self, name: &str) -> String {
-        let ArgumentTags { before_string, before_json, .. } = self.tags;
-        let before = any_of(&[before_string, before_json]);
-        self.unquoted(name, &format!("{before} TEXT {}", literal(self.tags.close.trim())))
-    }
-
-    fn json_value(&self, name: &str, schema: &Value, copies: &mut usize) -> Result<String, String> {
-        let (mut schema, mut targets) = (schema.clone(), Vec::new());
-        references(&schema, &mut targets);
-        if !targets.is_empty() {
-            *copies += 1;
-            DEFINITIONS.iter().for_each(|&key| references(&self.schema[key], &mut targets));
-            if *copies > MOST_COPIES || !targets.iter().all(|target| is_definition(target)) {
-                self.refuse("these uses of `$ref`")?;
-                schema = json!({});
-            } else {
-                for (key, definitions) in
-                    DEFINITIONS.into_iter().filter_map(|key| Some((key, self.schema.get(key)?)))
-                {
-                    schema[key] = definitions.clone();
-                }
-            }
+        let (mut strings, mut others) = (Vec::new(), Forms::default());
+        for choice in writer.schema.choices(&schemas)? {
+            strings.extend(Spelling::Bare.strings(&choice));
+            let Forms { words, terminals, rules } = writer.forms(&choice)?;
+            others.words.extend(words);
+            others.terminals.extend(terminals);
+            others.rules.extend(rules);
         }
-        let json = (self.json_rule)(&if self.rigour == Rigour::Names { json!({}) } else { schema })?;
-        let (before, close) = (literal(&self.tags.before_json), literal(&self.tags.close));
-        Ok(format!("{name}: {before} {name}_json {close}\n{name}_json: {json}\n"))
-    }
-
-    fn text_value(&self, name: &str, choices: &[&Value]) -> Result<String, String> {
-        let ArgumentTags { before_string, before_json, close, .. } = self.tags;
+        let ArgumentTags { open, before_string, before_json, .. } = self.tags;
+        let values = if self.tags.mark_strings() {
+            // Under the other mark, a string has its quotes.
+            let rules = Vec::from_iter(writer.value(schemas)?);
+            let json = Forms { words: others.words, terminals: Vec::new(), rules };
+            vec![(before_string, strings, Forms::default()), (before_json, Vec::new(), json)]
+        } else {
+            let is_text_elsewhere = self.is_union
+                && name.is_none_or(|name| Parameters(writer.schema.root).kind(name) != ValueKind::Json);
+            Self::take_json_as_text(&mut strings, &mut others, is_text_elsewhere);
+            vec![(before_string, strings, others)]
+        };
         let mut ways = Vec::new();
-        for choice in choices {
-            let types = types(choice);
-            if types.contains(&"string") {
-                ways.push(format!("{} {}", literal(before_string), self.string(choice)?));
-            }
-            if types.contains(&"null") {
-                ways.push(literal(&format!("{before_json}null{}", close.trim_end())));
+        for (before, strings, others) in values {
+            if let Some(value) = self.value(writer, strings, others)? {
+                let head = Terminal::exactly(open).then(keys.clone()).then(Terminal::exactly(before));
+                ways.push(format!("{} ({value})", writer.terminal(&head)?));
             }
         }
-        Ok(self.unquoted(name, &ways.join(" | ")))
+        (!ways.is_empty()).then(|| writer.rule("", ways.join(" | "))).transpose()
+    }
+}
+
+impl InTags<'_> {
+    /// The lexer never goes back. So where a string may begin as a list or an object does, the rules for those are never reached, and
+    /// they must pass for strings. The reader tells them apart once they are whole.
+    fn take_json_as_text(strings: &mut Vec<Terminal>, others: &mut Forms, is_text_elsewhere: bool) {
+        let in_brackets = Terminal::regex(r"[\[{](?s:.*)");
+        let begins_alike = |strings: &Terminal| !strings.clone().and(in_brackets.clone()).is_empty();
+        if strings.contains(&Terminal::any_text()) {
+            (*strings, *others) = (vec![Terminal::any_text()], Forms::default());
+        } else if !others.rules.is_empty() && (is_text_elsewhere || strings.iter().any(begins_alike)) {
+            strings.push(in_brackets.then(Terminal::regex(r"[\]}]")));
+        }
     }
 
-    /// A terminal for a string that follows `schema`, up to the end of its closing tag.
-    fn string(&self, schema: &Value) -> Result<String, String> {
-        let (tag, end) = (self.tags.close.trim(), literal(self.tags.close.trim_end()));
-        let any = format!("TEXT {}", literal(tag));
-        if self.rigour == Rigour::Names {
-            return Ok(any);
-        }
-        if let Some(values) = listed_values(schema) {
-            self.refuse_others(
-                schema,
-                &["type", if schema.get("const").is_some() { "const" } else { "enum" }],
-            )?;
-            let texts: Vec<_> =
-                values.iter().filter_map(Value::as_str).filter(|text| !text.contains(tag)).collect();
-            let ended: Vec<_> =
-                texts.iter().map(|text| [text, self.tags.close.trim_end()].concat()).collect();
-            return if ended.is_empty() {
-                Err("no string that it lists can be written".into())
-            } else {
-                Ok(any_of(&ended))
+    /// Lark for a value and its closing tag.
+    fn value(&self, writer: &mut Writer<'_>, strings: Vec<Terminal>, others: Forms) -> Lark {
+        let close = &self.tags.close;
+        let (end, space) = close.split_at(close.trim_end().len());
+        let mut texts = Vec::new();
+        for strings in strings {
+            // Models sometimes leave out the line break before the tag.
+            let ended = match strings == Terminal::any_text() {
+                true => strings.then(Terminal::exactly(close.trim())),
+                false => strings.but(containing(close.trim())).then(Terminal::exactly(end)),
             };
-        }
-        self.refuse_others(schema, &["type", "minLength", "maxLength"])?;
-        Ok(match ["minLength", "maxLength"].map(|key| schema[key].as_u64()) {
-            [None, None] => any,
-            [least, most] => {
-                let (least, most) =
-                    (least.unwrap_or(0), most.map(|most| most.to_string()).unwrap_or_default());
-                format!("(/(?s:.{{{least},{most}}})/ & ~({any} TEXT)) {end}")
+            if !ended.is_empty() {
+                texts.push(writer.terminal(&ended)?);
             }
-        })
-    }
-
-    /// Defines `name` as `terminal`, which ends at the first closing tag, and the blank space after that.
-    fn unquoted(&self, name: &str, terminal: &str) -> String {
-        let space = literal(&self.tags.close[self.tags.close.trim_end().len()..]);
-        format!("{name}: {name}_text {space}\n{name}_text[lazy]: {terminal}\n")
+        }
+        let words = self.tags.words().filter(|(_, word)| others.words.contains(word));
+        let scalars = words.map(|(spelling, _)| literal(spelling)).chain(others.terminals);
+        texts.extend(scalars.map(|scalar| format!("{scalar} {}", literal(end))));
+        let mut ways = Vec::from_iter(others.rules.iter().map(|rule| format!("{rule} {}", literal(close))));
+        if !texts.is_empty() {
+            ways.push(format!("{} {}", writer.rule("[lazy]", texts.join(" | "))?, literal(space)));
+        }
+        Ok((!ways.is_empty()).then(|| ways.join(" | ")))
     }
 
     /// Whether a reader would take all of `key` for the key.
@@ -162,19 +124,8 @@ impl TaggedRules<'_> {
             .iter()
             .all(|end| format!("{key}{end}").find(*end) == Some(key.len()))
     }
+}
 
-    fn refuse_others(&self, schema: &Value, enforced: &[&str]) -> Result<(), String> {
-        keywords(schema)
-            .find(|key| !enforced.contains(key))
-            .map_or(Ok(()), |key| self.refuse(&format!("`{key}`")))
-    }
-
-    fn refuse(&self, what: &str) -> Result<(), String> {
-        match self.rigour {
-            Rigour::Strict => {
-                Err(format!("{what} cannot be enforced, since this model writes arguments in tags"))
-            }
-            Rigour::Lax | Rigour::Names => Ok(()),
-        }
-    }
+fn containing(text: &str) -> Terminal {
+    Terminal::any_text().then(Terminal::exactly(text)).then(Terminal::any_text())
 }

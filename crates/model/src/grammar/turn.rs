@@ -8,8 +8,8 @@ pub const TEXT: &str = "TEXT: /(?s:.*)/\n";
 
 /// What may follow the thoughts.
 pub struct Ending {
-    /// The rule for a JSON answer, if the answer is not free text.
-    pub json: Option<String>,
+    /// Whether the answer is the rule `json`, and not free text.
+    pub is_json: bool,
     /// The names of the tools that may be called. The rule `arguments_N` is defined for each.
     pub tools: Vec<String>,
     /// Whether one call may follow another.
@@ -42,7 +42,9 @@ pub fn rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Stri
 fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<String, GrammarError> {
     // A blank line may follow thoughts. More would let a weak model write nothing else.
     let (gap, any_gap) = if format.start == Start::InAnswer { ("", "") } else { (r"/\n{1,2}/?", r"/\n*/") };
-    let json = ending.json.as_ref().map(|json| format!("answer: {gap} json\njson: {json}\n"));
+    // A line break would commit a model that means to begin a call with one.
+    let blank = if format.calls.is_some() { "\" \"" } else { r"/[ \n]{1,3}/" };
+    let json = ending.is_json.then(|| format!("answer: {gap} {blank}? json\n"));
     let Some(calls) = &format.calls else { return Ok(format!("body: answer\n{}", json.unwrap_or_default())) };
     let openings = any_of(&calls.openings());
     let open = format!("OPEN: {gap} {openings}\n");
@@ -91,7 +93,7 @@ fn each_tool(ending: &Ending, header: impl Fn(usize, &str) -> String) -> String 
 
 /// Any number of thoughts and preambles, and then one answer or one call.
 fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String {
-    let (answer, header) = (ending.json.as_deref().unwrap_or("WORDS"), any_of(&harmony::ANSWERS));
+    let (answer, header) = (if ending.is_json { "BLANK? json" } else { "WORDS" }, any_of(&harmony::ANSWERS));
     let (channel, end) = (any_of(&harmony::CALL_CHANNELS), any_of(&harmony::CALL_HEADER_ENDS));
     let call_header = |_, name: &str| {
         let recipient = literal(&format!("{}{name}", harmony::RECIPIENT));

@@ -1,8 +1,8 @@
 //! Reads tool calls in a [`CallFormat`], and gives their arguments as JSON however they were written.
 
+use super::arguments::Arguments;
 use super::json::JsonScanner;
 use super::{Parts, Unread};
-use crate::chat::json::Json;
 use crate::chat::parameter::ValueKind;
 use crate::chat::{AnswerFormat, ArgumentTags, CallFormat, CallPiece};
 use serde_json::json;
@@ -12,7 +12,7 @@ pub struct CallReader {
     state: State,
     /// The tool of the latest call.
     tool: String,
-    has_arguments: bool,
+    arguments: Arguments,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -25,9 +25,14 @@ enum State {
     BeforeKey,
     Key,
     Text,
+    /// After this key, whose value is JSON or one of the template's words.
+    BeforeJson(String),
     Json(JsonScanner),
     /// A value whose type shows only once it is whole.
-    Undecided(ValueKind, String),
+    Undecided {
+        key: String,
+        text: String,
+    },
     AfterValue,
     AfterCall,
 }
@@ -40,7 +45,7 @@ impl CallReader {
         let next = match &mut self.state {
             State::Opening => unread.skip(&calls.openings()).map(|_| State::Name),
             State::Name => {
-                (self.tool, self.has_arguments) = (unread.take_whole(&calls.name_ends())?, false);
+                self.tool = unread.take_whole(&calls.name_ends())?;
                 unread.skip(&[&calls.middle]);
                 if let Some(colon) = self.tool.rfind(':').filter(|_| calls.is_numbered) {
                     self.tool.truncate(colon);
@@ -52,9 +57,9 @@ impl CallReader {
                     State::Object(JsonScanner::default())
                 })
             }
-            State::Object(scanner) => unread
-                .move_json(|more| scanner.end_of_object(more), &mut arguments)
-                .map(|()| State::AfterCall),
+            State::Object(scanner) => {
+                unread.move_json(|more| scanner.end_of_value(more), &mut arguments).map(|()| State::AfterCall)
+            }
             State::AfterCall => unread.skip(calls.between.as_slice()).map(|_| State::Name),
             _ => self.step_in_tags(format, calls.tags.as_ref()?, unread, &mut arguments),
         };
@@ -76,7 +81,7 @@ impl CallReader {
                 unread.skip(&[&tags.open]).map(|_| State::Key)?
             }
             State::BeforeKey => {
-                *json += if self.has_arguments { "}" } else { "{}" };
+                *json += &std::mem::take(&mut self.arguments).end(format.parameters(&self.tool));
                 State::AfterCall
             }
             State::Key => self.read_key(format, tags, unread, json)?,
@@ -84,17 +89,23 @@ impl CallReader {
                 let mut text = String::new();
                 let end = unread.move_until(&value_ends, &mut text);
                 let quoted = json!(text).to_string();
-                *json += &quoted[1..quoted.len() - usize::from(end.is_none())];
+                *json += &self.arguments.more(quoted[1..quoted.len() - usize::from(end.is_none())].into());
                 end.map(|()| State::AfterValue)?
             }
-            State::Json(scanner) => {
-                unread.move_json(|more| scanner.end_of_value(more), json).map(|()| State::AfterValue)?
+            State::BeforeJson(key) if unread.is_at(&["{", "[", "\""])? => {
+                *json += &self.arguments.begin(key);
+                State::Json(JsonScanner::default())
             }
-            State::Undecided(kind, text) => {
+            State::BeforeJson(key) => State::Undecided { key: std::mem::take(key), text: String::new() },
+            State::Json(scanner) => {
+                let mut more = String::new();
+                let end = unread.move_json(|more| scanner.end_of_value(more), &mut more);
+                *json += &self.arguments.more(more);
+                end.map(|()| State::AfterValue)?
+            }
+            State::Undecided { key, text } => {
                 unread.move_until(&value_ends, text)?;
-                let is_json = *kind == ValueKind::Any || text == "null";
-                let value = Json::parse(text).filter(|_| is_json);
-                *json += &value.map_or_else(|| json!(text).to_string(), |value| value.compact());
+                *json += &self.arguments.whole(key, text, tags, format.parameters(&self.tool));
                 State::AfterValue
             }
             _ => unread.skip(&[&tags.close, tags.close.trim_start()]).map(|_| State::BeforeKey)?,
@@ -111,15 +122,18 @@ impl CallReader {
         let before_value = [tags.before_json.as_str(), &tags.before_string];
         let key = unread.take_whole(&before_value)?;
         let is_marked_as_string = unread.skip(&before_value) == Some(1);
-        *json += if std::mem::replace(&mut self.has_arguments, true) { ", " } else { "{" };
-        *json += &format!("{}: ", json!(key));
-        Some(match if is_marked_as_string { ValueKind::Text } else { format.value_kind(&self.tool, &key) } {
+        let kind = match tags.mark_strings() {
+            true if is_marked_as_string => ValueKind::Text,
+            true => ValueKind::Json,
+            false => format.parameters(&self.tool).kind(&key),
+        };
+        Some(match kind {
             ValueKind::Text => {
-                json.push('"');
+                *json += &(self.arguments.begin(&key) + &self.arguments.more("\"".into()));
                 State::Text
             }
-            ValueKind::Json => State::Json(JsonScanner::default()),
-            kind => State::Undecided(kind, String::new()),
+            ValueKind::Json => State::BeforeJson(key),
+            ValueKind::Either => State::Undecided { key, text: String::new() },
         })
     }
 }

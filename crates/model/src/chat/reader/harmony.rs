@@ -68,7 +68,7 @@ impl HarmonyReader {
             State::Text => unread.move_until(&CONTROLS, &mut parts.text).map(|()| State::BetweenMessages)?,
             State::Arguments(scanner) => {
                 let mut arguments = String::new();
-                let end = unread.move_json(|more| scanner.end_of_object(more), &mut arguments);
+                let end = unread.move_json(|more| scanner.end_of_value(more), &mut arguments);
                 parts.add_arguments(arguments);
                 end.map(|()| State::Ended)?
             }

@@ -8,21 +8,13 @@ pub struct JsonScanner {
 }
 
 impl JsonScanner {
-    /// Takes more of an object. If that ends within `more`, it says after how many bytes.
-    pub fn end_of_object(&mut self, more: &str) -> Option<usize> {
+    /// Takes more of an object, a list or a string. If that ends within `more`, it says after how many bytes.
+    pub fn end_of_value(&mut self, more: &str) -> Option<usize> {
         let last = more.bytes().position(|byte| {
             self.scan(byte);
-            self.depth == 0
+            self.depth == 0 && !self.in_string
         });
         last.map(|at| at + 1)
-    }
-
-    /// The same for any value on one line, if a tag or a line break follows it.
-    pub fn end_of_value(&mut self, more: &str) -> Option<usize> {
-        more.bytes().position(|byte| {
-            self.scan(byte);
-            !self.in_string && b"\n<".contains(&byte)
-        })
     }
 
     fn scan(&mut self, byte: u8) {
@@ -30,8 +22,8 @@ impl JsonScanner {
             _ if std::mem::take(&mut self.is_escaped) => {}
             b'\\' => self.is_escaped = true,
             b'"' => self.in_string = !self.in_string,
-            b'{' if !self.in_string => self.depth += 1,
-            b'}' if !self.in_string => self.depth -= 1,
+            b'{' | b'[' if !self.in_string => self.depth += 1,
+            b'}' | b']' if !self.in_string => self.depth -= 1,
             _ => {}
         }
     }

@@ -3,6 +3,7 @@
 //! An answer that may have calls was sampled under a [`Grammar`](crate::Grammar), so a call that has begun is well
 //! formed, and only calls follow it. Any other answer may be anything. Nothing that was given out is ever taken back.
 
+mod arguments;
 mod calls;
 mod harmony;
 mod inline;

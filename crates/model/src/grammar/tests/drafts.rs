@@ -45,6 +45,6 @@ fn both_kinds_of_drafter_guess_only_what_the_grammar_allows() {
     assert_eq!(guess(&lookup, None), Some((b'[', Some(b'x'))));
     assert_eq!(guess(&lookup, grammar.as_ref()), Some((b'[', Some(b'7'))));
     let small = Drafter::small_model(model, twin).unwrap();
-    assert_ne!(guess(&small, None).unwrap().0, b'[');
-    assert_eq!(guess(&small, grammar.as_ref()).unwrap().0, b'[');
+    assert!(!b" \n[".contains(&guess(&small, None).unwrap().0));
+    assert!(b" \n[".contains(&guess(&small, grammar.as_ref()).unwrap().0));
 }

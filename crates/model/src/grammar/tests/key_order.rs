@@ -100,12 +100,16 @@ fn a_tool_may_have_more_arguments_than_a_rule_has_bits() {
 }
 
 #[test]
-fn an_answer_s_required_keys_keep_their_order_and_its_optional_ones_come_anywhere() {
+fn an_answer_s_keys_come_in_any_order() {
     let schema =
         json!({"type": "object", "properties": {"note": {}, "why": {}, "so": {}}, "required": ["so", "why"]});
     let (qwen, request) = (qwen3(), json!({"response_format": {"type": "json_schema", "schema": schema}}));
-    for answer in [r#"{"why": 1, "so": 2, "note": 3}"#, r#"{"why": 1, "note": 3, "so": 2, "more": 4}"#] {
+    for answer in [
+        r#"{"so": 2, "why": 1}"#,
+        r#"{"why": 1, "so": 2, "note": 3}"#,
+        r#"{"why": 1, "note": 3, "so": 2, "more": 4}"#,
+    ] {
         assert_eq!(qwen.read(&request, answer), said("", answer));
     }
-    assert_eq!(qwen.read(&request, r#"{"so": 2, "why": 1}"#), None);
+    assert_eq!(qwen.read(&request, r#"{"so": 2, "note": 1}"#), None);
 }

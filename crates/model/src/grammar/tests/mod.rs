@@ -3,6 +3,7 @@
 mod call_formats;
 mod drafts;
 mod key_order;
+mod spellings;
 
 use super::*;
 use crate::{AnswerReader, ModelSpec, Parts, export};
@@ -128,20 +129,24 @@ impl Family {
 
     /// `None` if the grammar does not let the model write `answer` and stop.
     fn read(&self, request: &Value, answer: &str) -> Option<Read> {
-        let (mut grammar, format) = self.compile(request).unwrap();
-        let tokens = self.model.encode_bare(&format!("{answer}<|eos|>"));
-        if let Some(grammar) = &mut grammar {
-            for &token in &tokens {
-                grammar.allowed(256).unwrap()[token as usize].then_some(())?;
-                grammar.advance(token).unwrap();
-            }
-        }
-        let parts = AnswerReader::new(format.clone()).read_whole(&self.model, &tokens);
+        let (grammar, format) = self.compile(request).unwrap();
+        let parts = self.read_under(grammar, &format, answer)?;
         let text = answer.replace("<|stray|>", "");
         for size in 1..=text.len() {
             assert_eq!(AnswerReader::new(format.clone()).read_in_chunks(&text, size), parts, "{size}");
         }
         Some(parsed(parts))
+    }
+
+    fn read_under(&self, grammar: Option<Grammar>, format: &AnswerFormat, answer: &str) -> Option<Parts> {
+        let tokens = self.model.encode_bare(&format!("{answer}<|eos|>"));
+        if let Some(mut grammar) = grammar {
+            for &token in &tokens {
+                grammar.allowed(256).expect(answer)[token as usize].then_some(())?;
+                grammar.advance(token).unwrap();
+            }
+        }
+        Some(AnswerReader::new(format.clone()).read_whole(&self.model, &tokens))
     }
 
     /// An answer of random `phrases` and letters, as far as the grammar allows each.
@@ -330,9 +335,7 @@ fn arguments_in_tags_get_their_types_from_the_schema() {
 #[test]
 fn what_tags_cannot_enforce_is_refused_unless_the_tool_is_lax() {
     let coder = qwen3_coder();
-    for schema in
-        [json!({"type": "string", "pattern": "a"}), json!({"type": "array", "not": {}}), json!({"$ref": "#"})]
-    {
+    for schema in [json!({"type": "string", "pattern": "(?!a)"}), json!({"type": "array", "not": {}})] {
         let mut request = with_tools(json!({"properties": {"x": schema}}));
         assert!(
             coder.compile(&request).is_err_and(|error| error.problem.contains("cannot be enforced")),

@@ -1,0 +1,163 @@
+//! The ways to write the strings that a schema allows.
+
+use super::formats;
+use super::terminal::{Terminal, either, escaped, numerals};
+use crate::schema::{Choice, in_rust};
+use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
+use serde_json::Value;
+
+/// One letter of a JSON string. Half of a surrogate pair is none.
+const ANY_LETTER: &str = concat!(
+    r#"(?:[^"\\\x00-\x1F]|\\["\\\x2Fbfnrt]|\\u(?:[0-9a-cefA-CEF][0-9a-fA-F]{3}|[dD][0-7][0-9a-fA-F]{2}"#,
+    r"|[dD][89abAB][0-9a-fA-F]{2}\\u[dD][c-fC-F][0-9a-fA-F]{2}))"
+);
+const SHORT_ESCAPES: [(char, char); 8] = [
+    ('"', '"'),
+    ('\\', '\\'),
+    ('/', '/'),
+    ('\x08', 'b'),
+    ('\x0C', 'f'),
+    ('\n', 'n'),
+    ('\r', 'r'),
+    ('\t', 't'),
+];
+/// The printable ASCII that Go, Gson, .NET or PHP write with `\u`. No encoder does so with the rest, and a model that is held to
+/// a name or a pattern would be offered a backslash at every letter.
+const ESCAPED_PUNCTUATION: &str = "\"&'+/<=>\\`";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spelling {
+    /// As it is, between tags.
+    Bare,
+    /// In quotes, with escapes.
+    Json,
+}
+
+impl Spelling {
+    /// The strings that follow `choice`. `None` if none does.
+    pub fn strings(self, choice: &Choice<'_>) -> Option<Terminal> {
+        choice.types().contains(&"string").then_some(())?;
+        let listed = choice.lists().map(|values| self.listed(values.iter().filter_map(Value::as_str)));
+        let formats = choice.all("format").filter_map(Value::as_str).filter_map(formats::pattern);
+        let patterns = choice.all("pattern").filter_map(Value::as_str).map(String::from).chain(formats);
+        let mut all = Vec::from_iter(listed.chain(patterns.filter_map(|pattern| self.matching(&pattern))));
+        match choice.counts("minLength", "maxLength") {
+            (fewest, Some(most)) if fewest > most => return None,
+            (0, None) if !all.is_empty() => {}
+            (fewest, most) => all.push(self.of_length(fewest, most)),
+        }
+        if all.len() == 1 { all.pop() } else { Some(Terminal::AllOf(all)).filter(|all| !all.is_empty()) }
+    }
+
+    pub fn listed<'t>(self, texts: impl IntoIterator<Item = &'t str>) -> Terminal {
+        self.whole(either(texts.into_iter().map(|text| self.text(text))))
+    }
+
+    /// The strings in which `pattern` is found. `None` if it is malformed, or looks ahead or around.
+    pub fn matching(self, pattern: &str) -> Option<Terminal> {
+        Some(self.whole(self.search(&regex_syntax::parse(&in_rust(pattern)).ok()?, true, true)?))
+    }
+
+    /// Any string, with only the escapes that a listed one may have. So it cannot spell a listed key unnoticed.
+    pub fn any_key(self) -> Terminal {
+        self.whole(self.any_letters())
+    }
+
+    fn of_length(self, fewest: u64, most: Option<u64>) -> Terminal {
+        let letter = if self == Spelling::Json { ANY_LETTER } else { "(?s:.)" };
+        match (fewest, most.filter(|&most| most < u32::MAX.into())) {
+            (0, None) if self == Spelling::Bare => Terminal::any_text(),
+            (_, None) => self.whole(format!("{letter}{{{fewest},}}")),
+            (_, Some(most)) => self.whole(format!("{letter}{{{fewest},{most}}}")),
+        }
+    }
+
+    fn whole(self, letters: String) -> Terminal {
+        let (letters, quote) = (Terminal::Regex(letters), Terminal::exactly("\""));
+        if self == Spelling::Json { Terminal::Sequence(vec![quote.clone(), letters, quote]) } else { letters }
+    }
+
+    /// Any letters may come before what `is_first` in a pattern and after what `is_last`, unless that is an anchor.
+    fn search(self, pattern: &Hir, is_first: bool, is_last: bool) -> Option<String> {
+        let free = |is_free| if is_free { self.any_letters() } else { String::new() };
+        let inner = match pattern.kind() {
+            HirKind::Look(Look::Start) if is_first => return Some(free(is_last)),
+            HirKind::Look(Look::End) if is_last => return Some(free(is_first)),
+            HirKind::Look(_) => return None,
+            HirKind::Capture(group) => return self.search(&group.sub, is_first, is_last),
+            HirKind::Alternation(ways) => {
+                let ways = ways.iter().map(|way| self.search(way, is_first, is_last));
+                return ways.collect::<Option<Vec<_>>>().map(either);
+            }
+            HirKind::Concat(parts) => {
+                let part =
+                    |(at, part)| self.search(part, is_first && at == 0, is_last && at + 1 == parts.len());
+                return parts.iter().enumerate().map(part).collect();
+            }
+            HirKind::Empty => String::new(),
+            HirKind::Literal(text) => self.text(str::from_utf8(&text.0).ok()?),
+            HirKind::Class(Class::Unicode(letters)) => self.class(letters),
+            HirKind::Class(Class::Bytes(bytes)) => self.class(&bytes.to_unicode_class()?),
+            HirKind::Repetition(repeated) => {
+                let most = repeated.max.map(|most| most.to_string()).unwrap_or_default();
+                format!("(?:{}){{{},{most}}}", self.search(&repeated.sub, false, false)?, repeated.min)
+            }
+        };
+        Some(free(is_first) + &inner + &free(is_last))
+    }
+
+    fn any_letters(self) -> String {
+        self.class(&letters([('\0', char::MAX)])) + "*"
+    }
+
+    fn text(self, text: &str) -> String {
+        let is_plain = |letter: char| self == Spelling::Bare || letter.is_ascii_alphanumeric();
+        text.chars()
+            .map(|it| if is_plain(it) { escaped(it) } else { self.class(&letters([(it, it)])) })
+            .collect()
+    }
+
+    /// Any one letter of `class`.
+    fn class(self, class: &ClassUnicode) -> String {
+        let (mut plain, mut ways) = (class.clone(), Vec::new());
+        if self == Spelling::Json {
+            plain.difference(&letters([('\0', '\x1F'), ('"', '"'), ('\\', '\\')]));
+            let escapes = escapes(class);
+            ways.extend((!escapes.is_empty()).then(|| format!(r"\\{}", either(escapes))));
+        }
+        let ranges = plain.iter().map(|range| format!("{}-{}", escaped(range.start()), escaped(range.end())));
+        let ranges = String::from_iter(ranges);
+        ways.extend((!ranges.is_empty()).then(|| format!("[{ranges}]")));
+        either(ways)
+    }
+}
+
+/// What may follow a backslash, to spell a letter of `class`.
+fn escapes(class: &ClassUnicode) -> Vec<String> {
+    let has = |letter| class.iter().any(|range| (range.start()..=range.end()).contains(&letter));
+    let mut ways = Vec::from_iter(SHORT_ESCAPES.iter().filter(|it| has(it.0)).map(|it| escaped(it.1)));
+    let punctuation = ESCAPED_PUNCTUATION.chars().map(|letter| (letter, letter));
+    let mut coded = letters(punctuation.chain([('\0', '\x1F'), ('\x7F', char::MAX)]));
+    coded.intersect(class);
+    let units = |first, last| format!("u{}", numerals(first..=last, 4, 16));
+    for range in coded.iter() {
+        let (first, last) = (u32::from(range.start()), u32::from(range.end()));
+        let single = [(first, last.min(0xD7FF)), (first.max(0xE000), last.min(0xFFFF))];
+        ways.extend(single.iter().filter(|(first, last)| first <= last).map(|it| units(it.0, it.1)));
+        let Some(last) = last.checked_sub(0x10000) else { continue };
+        // Each first half of a surrogate pair stands for a row of 1,024 letters.
+        let mut next = first.saturating_sub(0x10000);
+        while next <= last {
+            let rows = if next.is_multiple_of(1024) { (last + 1 - next) / 1024 } else { 0 };
+            let end = if rows > 0 { next + rows * 1024 - 1 } else { last.min(next | 1023) };
+            let high = units(0xD800 + next / 1024, 0xD800 + end / 1024);
+            ways.push(format!(r"{high}\\{}", units(0xDC00 + next % 1024, 0xDC00 + end % 1024)));
+            next = end + 1;
+        }
+    }
+    ways
+}
+
+fn letters(ranges: impl IntoIterator<Item = (char, char)>) -> ClassUnicode {
+    ClassUnicode::new(ranges.into_iter().map(|(first, last)| ClassUnicodeRange::new(first, last)))
+}
