@@ -183,8 +183,9 @@ def test_many_short_texts_are_counted_in_few_calls_of_the_tokenizer(talker):
     assert waits() - before < 10_000
 
 
-def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody):
-    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 14000)) + "$"
+@pytest.mark.parametrize("parts", [10000, 14000])
+def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody, parts):
+    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, parts)) + "$"
     response = moody.post(prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, n=2, seed=1)
     assert response.status == 400 and "cannot go on" in response.read().decode()
     assert moody.post(prompt="a", response_format=form({"type": "integer"}), max_tokens=2).status == 200
@@ -192,7 +193,8 @@ def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody):
 
 
 def test_answers_go_on_exactly_while_a_neighbours_grammar_takes_seconds(talker_folder):
-    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 14000)) + "$"
+    # With a longer one, the lexer runs out of fuel before its slow step.
+    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 10000)) + "$"
     array = form({"type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 99}, "minItems": 1000})
     settings = [{"response_format": array, "seed": seed, "temperature": 1} for seed in range(4)]
     with Swarm(talker_folder) as swarm, ThreadPoolExecutor(5) as pool:
