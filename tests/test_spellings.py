@@ -1,58 +1,44 @@
-"""A model's answer is the same under a format as with none, through the gateway."""
+"""Control tokens and SentencePiece's first space, in stop strings, echoes and `/detokenize`."""
 
 import json
 
-import actor
 import pytest
-import spellings
 from harness import Swarm, request
-
-TEXT = '{\n  "tags": {"via": "a\\/b", "host": "a.org"},\n  "rate": 2.5e-05,\n  "city": "Z\\u00fcrich"\n}'
-SCHEMA = {
-    "type": "object",
-    "properties": {
-        "city": {"type": "string", "pattern": "^[A-Z][a-zü]+$"},
-        "rate": {"type": "number", "exclusiveMinimum": 0, "maximum": 1},
-        "tags": {"type": "object", "required": ["host"], "additionalProperties": {"type": "string"}},
-    },
-    "required": ["city", "rate", "tags"],
-}
-ASKED = {"model": "actor", "messages": [{"role": "user", "content": "Hello"}], "temperature": 0, "max_tokens": 50}
+from talker import CALL, END, START, write_talker
+from tokenizers import Tokenizer, decoders, normalizers
+from tokenizers.models import BPE
 
 
-@pytest.fixture(scope="module")
-def speller(tmp_path_factory):
-    """It wants to say TEXT, or to call `read_secret` with it."""
-    with pytest.MonkeyPatch.context() as patch:
-        opening, _, closing = actor.SCRIPTS["read_secret"]
-        patch.setattr(actor, "SCRIPTS", {"greet": [" " + TEXT], "read_secret": [opening, TEXT, closing]})
-        folder = actor.write_actor(tmp_path_factory.mktemp("speller") / "actor", blocks=1)
-    with Swarm(folder) as swarm:
-        swarm.serve("0..1")
-        yield swarm.gateway()
+def complete(gateway, **body):
+    return json.load(gateway.post(temperature=0, **body))["choices"]
 
 
-def test_the_grammar_s_cases_are_what_json_and_jsonschema_say():
-    assert spellings.CASES.read_text().splitlines() == spellings.cases(spellings.SEED, spellings.COUNT).splitlines()
+@pytest.mark.parametrize("stop, count, reason", [("<|call|>", 1, "stop"), ("<|call|><|call|>", 2, "stop"), ("call", 5, "length")])
+def test_a_stop_string_may_spell_control_tokens(talker, stop, count, reason):
+    for path, question in [("completions", {"prompt": "a"}), ("chat/completions", {"messages": [{"role": "user", "content": "a"}]})]:
+        [choice] = json.load(talker.post(path, **question, max_tokens=5, stop=stop, logit_bias={CALL: 100}))["choices"]
+        assert (choice["token_ids"], choice["finish_reason"]) == ([CALL] * count, reason)
 
 
-@pytest.mark.parametrize("form", [{"type": "text"}, {"type": "json_object"}, {"type": "json_schema", "schema": SCHEMA}], ids=lambda it: it["type"])
-def test_a_format_leaves_a_valid_answer_as_it_is(speller, form):
-    assert speller.openai.chat.completions.create(response_format=form, **ASKED).choices[0].message.content == " " + TEXT
+def test_an_echo_has_the_control_tokens_of_its_prompt(talker):
+    prompts = ["é<|end|>b", [START, *"é".encode(), END, ord("b")]]
+    for choice in complete(talker, prompt=prompts, echo=True, logprobs=0, max_tokens=1, logit_bias={ord("c"): 100}):
+        assert (choice["text"], choice["logprobs"]["text_offset"]) == ("é<|end|>bc", [0, 0, 0, 1, 8, 9])
 
 
-@pytest.mark.parametrize("strict", [False, True])
-def test_a_schema_leaves_valid_arguments_as_they_are(speller, strict):
-    tool = {"type": "function", "function": {"name": "read_secret", "parameters": SCHEMA, "strict": strict}}
-    [call] = speller.openai.chat.completions.create(tools=[tool], **ASKED).choices[0].message.tool_calls
-    assert call.function.arguments == TEXT
-
-
-def test_line_breaks_in_arguments_break_no_stream(speller):
-    tool = {"type": "function", "function": {"name": "read_secret", "parameters": SCHEMA}}
-    lines = request(f"{speller.url}/api/chat", "POST", {**ASKED, "tools": [tool]})
-    calls = [call for line in lines for call in json.loads(line)["message"].get("tool_calls", [])]
-    assert [call["function"]["arguments"] for call in calls] == [json.loads(TEXT)]
-    asked = {"model": "actor", "messages": ASKED["messages"], "max_tokens": 50, "extra_body": {"temperature": 0}}
-    with speller.anthropic.messages.stream(tools=[{"name": "read_secret", "input_schema": SCHEMA}], **asked) as stream:
-        assert stream.get_final_message().content[0].input == json.loads(TEXT)
+def test_the_space_that_sentencepiece_adds_is_neither_echoed_nor_spelt(tmp_path):
+    tokenizer = Tokenizer(BPE({it: id for id, it in enumerate(["▁", "A", "B", "▁A", "▁B"])}, [("▁", "A"), ("▁", "B")]))
+    tokenizer.add_special_tokens(["</s>"])
+    tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    tokenizer.decoder = decoders.Sequence([decoders.Replace("▁", " "), decoders.Fuse(), decoders.Strip(" ", 1, 0)])
+    model = write_talker(tmp_path / "model")
+    tokenizer.save(str(model / "tokenizer.json"))
+    with Swarm(model) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        for text, offsets in [("A B", [0, 1, 3]), (" A", [0, 1, 2]), ("A</s>B", [0, 1, 5, 6])]:
+            ids = tokenizer.encode(text).ids
+            assert json.load(request(f"{gateway.url}/detokenize", "POST", {"tokens": ids}))["prompt"] == tokenizer.decode(ids, False)
+            of_text, of_ids = complete(gateway, prompt=[text, ids], echo=True, logprobs=0, max_tokens=1, logit_bias={4: 100})
+            assert (of_text["text"], of_text["logprobs"]["text_offset"]) == (text + " B", offsets)
+            assert of_ids["text"] == tokenizer.decode([*ids, 4], False)

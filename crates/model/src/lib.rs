@@ -27,6 +27,7 @@ mod blocks;
 mod cache;
 mod chat;
 mod checkpoint;
+mod controls;
 mod decimal;
 #[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
 mod decoder;
@@ -41,11 +42,13 @@ mod finite;
 mod grammar;
 mod gumbel;
 mod hashed;
+pub mod http;
 mod info;
 mod intervention;
 mod known_answer;
 mod model;
 mod needs;
+mod packed_sampling;
 mod page;
 mod part;
 mod random;
@@ -70,7 +73,7 @@ pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat,
     ThoughtBudget, Tool, ToolCall, ToolChoice, drop_kept_text, keep_numbers, unquote_arguments,
 };
-pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, SparePart, proof_of};
 pub use decimal::Decimal;
 pub use digest::Digest;
 pub use draft::{Draft, DraftSession, Drafter};

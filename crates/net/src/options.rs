@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use relay_model::{Drafter, Model};
-use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
+use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Span, Strategy};
 use tokio::sync::mpsc;
 
-use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Ledger, SwarmKey, Timer};
+use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, JoinTarget, Ledger, SwarmKey, Timer};
 
 /// What peers and clients both need.
 #[derive(Clone)]
@@ -22,6 +22,8 @@ pub struct NodeOptions {
     pub drafter: Option<Drafter>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
+    /// What the user named, as it was written. While a node of `join` does not answer, these are looked up again.
+    pub targets: Vec<JoinTarget>,
     /// Those of `join` that no user named. They are strangers, whom it only remembers.
     pub remembered: Vec<NodeId>,
     /// It is a peer that founded the swarm in an earlier run, so `join` only leads it back to the others.
@@ -56,6 +58,7 @@ impl NodeOptions {
             model,
             drafter: None,
             join,
+            targets: Vec::new(),
             remembered: Vec::new(),
             has_founded: false,
             companion: None,
@@ -133,6 +136,8 @@ pub struct PeerOptions {
     pub ledger: Ledger,
     /// Which blocks it may hold.
     pub holding: Holding,
+    /// What it served last in an earlier run.
+    pub last_span: Option<Span>,
     /// Positions of attention cache that it has room for, in each block.
     pub cache_positions: u32,
     /// What its machine really takes, if that was measured. Its advert gives this or the emulated cost, if more.
@@ -158,6 +163,7 @@ impl PeerOptions {
             guests: PeerOptions::GUESTS,
             ledger: Ledger::default(),
             holding,
+            last_span: None,
             cache_positions: 65_536,
             measured: Cost::default(),
             cost: Cost::default(),

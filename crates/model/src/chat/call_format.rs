@@ -21,6 +21,8 @@ pub(crate) struct CallFormat {
     /// What the model's own calls begin with, if we could not learn the rest of them. It then stands for our marker too, so that a
     /// model which falls back on its training is led into a call that we can read.
     pub own_marker: Option<String>,
+    /// Whether its own calls are Python's, such as `[f(a=1)]`, which need no marker.
+    pub is_pythonic: bool,
 }
 
 /// Each argument is written as `open KEY (before_string | before_json) VALUE close`.
@@ -72,11 +74,12 @@ impl CallFormat {
             close: close.into(),
             support: Support::None,
             own_marker: None,
+            is_pythonic: false,
         }
     }
 
     /// The text with which the model announces a call, such as `<tool_call>`. `None` if a call is bare JSON: only
-    /// an answer that starts with one of the [`openings`](Self::openings) is then a call.
+    /// an answer that starts with one of the [`bare_heads`](Self::bare_heads) is then a call.
     pub fn marker(&self) -> Option<&str> {
         let before_json = self.open.split('{').next().unwrap_or_default();
         let first_tag = before_json.split_inclusive('>').next().filter(|tag| tag.starts_with('<'));
@@ -108,6 +111,12 @@ impl CallFormat {
         [self.open.clone()].into_iter().chain(typed).chain(own).collect()
     }
 
+    /// All that stands before the arguments of a call with no marker. Any less could begin an ordinary JSON answer.
+    pub fn bare_heads(&self, name: &str) -> Vec<String> {
+        let spaced = self.openings().into_iter().map(|opening| opening + name + &self.middle);
+        spaced.flat_map(|head| [head.replace(' ', ""), head]).collect()
+    }
+
     /// Whether `text` is part of what stands around names and arguments.
     pub fn mentions(&self, text: &str) -> bool {
         let tags = self.tags.iter().flat_map(|it| [&it.open, &it.before_string, &it.before_json, &it.close]);
@@ -124,14 +133,14 @@ impl CallFormat {
     pub fn spell_out(&self, messages: Vec<ChatMessage>) -> Vec<ChatMessage> {
         let mut spelt: Vec<ChatMessage> = Vec::new();
         let mut follows_result = false;
-        for ChatMessage { role, content, thoughts, tool_calls, .. } in messages {
+        for ChatMessage { role, content, thoughts, tool_calls, name, .. } in messages {
             let is_result = role == "tool";
             let result = || format!("<tool_response>\n{content}\n</tool_response>");
             match spelt.last_mut() {
                 Some(last) if is_result && follows_result => append(&mut last.content, "\n", &result()),
                 _ if is_result => spelt.push(ChatMessage::new("user", result())),
                 _ => {
-                    let mut message = ChatMessage { thoughts, ..ChatMessage::new(role, content) };
+                    let mut message = ChatMessage { thoughts, name, ..ChatMessage::new(role, content) };
                     for call in &tool_calls {
                         append(&mut message.content, "\n", &self.write(&call.name, &call.spaced_arguments()));
                     }
@@ -160,6 +169,13 @@ impl CallFormat {
              {result}If you need no function, just answer."
         );
         append(&mut messages[0].content, "\n\n", &instructions);
+    }
+
+    /// What a model is told when it may call nothing. A grammar is enough where a call begins with a token that the model was trained
+    /// to mean it. Any other model has begun its call before a grammar can tell, and would only misspell it.
+    pub fn plea_for_words(&self) -> Option<ChatMessage> {
+        let plea = "Now answer the user directly, without a function.";
+        (self.support == Support::None || self.marker().is_none()).then(|| ChatMessage::new("system", plea))
     }
 
     pub(super) fn write(&self, name: &str, arguments: &str) -> String {

@@ -52,8 +52,35 @@ impl<'a> Parameters<'a> {
         }
     }
 
+    /// Whether a grammar may have taken `text` for a bare string. Beside some strings, it so takes all that is in brackets.
+    pub fn may_be_text(self, key: &str, text: &str) -> bool {
+        let mut schema = Schema::new(self.0);
+        let choices = schema.choices(&[self.0]).unwrap_or_default();
+        let mut allows = |choice| schema.of_key(choice, key).and_then(|it| schema.follows(&text.into(), &it));
+        text.ends_with([']', '}'])
+            || choices.is_empty()
+            || choices.iter().any(|choice| allows(choice).unwrap_or(true))
+    }
+
+    /// The schema that binds. A function takes no arguments but those that it lists, though its schema seldom says so.
+    pub fn closed(self) -> Value {
+        let Parameters(parameters) = self;
+        let mut schema = parameters.clone();
+        schema["type"] = "object".into();
+        let says_more = ["additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"];
+        let mut required = parameters["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        if let Some(listed) = parameters["properties"].as_object()
+            && says_more.iter().all(|&keyword| parameters.get(keyword).is_none())
+            && required.all(|key| listed.contains_key(key))
+        {
+            schema["additionalProperties"] = false.into();
+        }
+        schema
+    }
+
     pub fn allow(self, arguments: &Value) -> bool {
-        Schema::new(self.0).follows(arguments, &[self.0]).unwrap_or(false)
+        let schema = &self.closed();
+        Schema::new(schema).follows(arguments, &[schema]).unwrap_or(false)
     }
 
     /// A schema with only the names and the types, which is all that a reader relies on.

@@ -35,7 +35,11 @@ pub(super) fn call_format(template: &ChatTemplate) -> Option<CallFormat> {
 pub(super) fn taught_format(template: &ChatTemplate) -> CallFormat {
     let generic = CallFormat::generic();
     let own_marker = probes(template).find_map(|probe| probe.marker());
-    CallFormat { own_marker: own_marker.filter(|own| generic.marker() != Some(own)), ..generic }
+    let call = probes(template)
+        .filter_map(|probe| probe.render("", &[ARGUMENTS]))
+        .find(|it| it.contains("zq_value"));
+    let is_pythonic = call.is_some_and(|call| call.contains("zq_first(zq_key="));
+    CallFormat { own_marker: own_marker.filter(|own| generic.marker() != Some(own)), is_pythonic, ..generic }
 }
 
 fn probes(template: &ChatTemplate) -> impl Iterator<Item = Probe<'_>> {
@@ -94,6 +98,7 @@ impl Probe<'_> {
             close: close.into(),
             support: support(self.shape),
             own_marker: None,
+            is_pythonic: false,
         })
     }
 

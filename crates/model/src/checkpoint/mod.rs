@@ -19,9 +19,11 @@ mod multimodal;
 mod names;
 mod origin;
 mod outline;
+mod part_lock;
 mod pre_tokenizers;
 mod quantisation;
 mod rate_limit;
+mod spare;
 mod store;
 mod tiktoken;
 mod web;
@@ -31,6 +33,7 @@ pub(crate) use manifest::Manifest;
 pub use manifest::{CHUNK_BYTES, Chunk};
 pub(crate) use names::stored_names;
 pub use outline::Outline;
+pub use spare::{SparePart, proof_of};
 pub use web::PARALLEL_REQUESTS;
 pub(crate) use web::without_secrets;
 pub(crate) use weights::PartWeights;
@@ -106,6 +109,11 @@ impl Checkpoint {
         self.origin.as_ref().is_some_and(|origin| origin.is_remote)
     }
 
+    /// The commit at which its files are read, if they are on the Hub.
+    pub fn commit(&self) -> Option<&str> {
+        self.origin.as_ref()?.commit.as_deref()
+    }
+
     /// The parts that a holder of `blocks` computes with. The last block's holder samples, as a client does.
     pub fn parts_for(&self, blocks: Range<u16>) -> Vec<Part> {
         let samples = blocks.contains(&(self.manifest.config.blocks() - 1));
@@ -158,12 +166,10 @@ impl Checkpoint {
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
-    /// Deletes the fetched weights of all other blocks, as far as it can.
-    pub fn discard_blocks_outside(&self, kept: Range<u16>) {
-        let Some(store) = &self.store else { return };
-        for block in (0..self.manifest.config.blocks()).filter(|block| !kept.contains(block)) {
-            let _ = std::fs::remove_file(store.path(Part::Block(block)));
-        }
+    /// Makes a fetched part outlast a power cut.
+    pub fn sync(&self, part: Part) -> Result<(), ModelError> {
+        let Some(store) = self.store.as_ref().filter(|_| self.has_begun(part)) else { return Ok(()) };
+        store.sync(part).map(drop).map_err(|source| ModelError::Write { path: store.path(part), source })
     }
 
     /// A chunk from disk, or else from the web.

@@ -4,14 +4,15 @@
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
 mod any_order;
+mod begun;
 mod drafts;
 mod formats;
 mod lark;
+mod listed;
 mod matchers;
 mod numbers;
 mod objects;
 mod pool;
-mod rewrite;
 mod schema_limits;
 mod strings;
 mod tagged;
@@ -25,11 +26,12 @@ use self::lark::error;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};
-use self::pool::{Handle, Pool, Recipe, Tenant};
+use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
 use crate::chat::parameter::Parameters;
 use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -54,6 +56,8 @@ pub struct Grammar {
     matcher: Handle,
     /// The answer so far.
     tokens: Vec<u32>,
+    /// How many of them spell what the caller has written.
+    begun: usize,
 }
 
 /// What all answers to one request share.
@@ -73,6 +77,8 @@ struct Compiled {
 struct Compilation<'a> {
     compiler: &'a GrammarCompiler,
     tenant: Tenant,
+    /// The whole did not compile, so each schema's rules are first compiled alone.
+    tries_each_schema: bool,
 }
 
 impl GrammarCompiler {
@@ -87,10 +93,10 @@ impl GrammarCompiler {
         if tools.is_empty() && chat.must_call() {
             return Err(error("tool_choice", "it asks for a tool that is not among `tools`"));
         }
-        if tools.is_empty() && chat.response_format == ResponseFormat::Text {
+        if tools.is_empty() && chat.response_format == ResponseFormat::Text && !chat.must_not_call() {
             return Ok(None);
         }
-        let compilation = Compilation { compiler: self, tenant: self.pool.admit() };
+        let compilation = Compilation { compiler: self, tenant: self.pool.admit(), tries_each_schema: false };
         thread::scope(|scope| {
             let builder = thread::Builder::new().stack_size(COMPILER_STACK_BYTES);
             match builder
@@ -117,8 +123,24 @@ impl GrammarCompiler {
 }
 
 impl Compilation<'_> {
-    fn build(self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+    fn build(mut self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
         let end_tokens = self.compiler.model.info().end_tokens.clone();
+        let mut lark = self.lark(chat, format, tools)?;
+        let field = if tools.is_empty() { "response_format" } else { "tools" };
+        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
+        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
+        if self.tenant.compile(Some(&original), &lark).is_err() {
+            self.tries_each_schema = true;
+            lark = self.lark(chat, format, tools)?;
+            self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
+        }
+        let matcher = self.tenant.new_handle();
+        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+            .after(&format.begun_json)
+    }
+
+    fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => Some(
@@ -129,23 +151,19 @@ impl Compilation<'_> {
         // A model with no end token could never say that it has made its last call.
         let may_repeat = chat.parallel_tool_calls
             && !matches!(chat.tool_choice, ToolChoice::Named(_))
-            && !end_tokens.is_empty();
+            && !self.compiler.model.info().end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
         let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
         let mut lark = turn::rules(chat, format, &ending)? + PUNCTUATION + &json.unwrap_or_default();
         let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
         for (index, tool) in tools.iter().enumerate() {
+            let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
             lark += &self
-                .rules(&format!("arguments_{index}"), rewrite::arguments(&tool.parameters), tool.strict, tags)
+                .rules(&name, schema, tool.strict, tags)
                 .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
         }
-        let field = if tools.is_empty() { "response_format" } else { "tools" };
-        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
-        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
-        self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
-        let matcher = self.tenant.new_handle();
-        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Ok(Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new() })
+        // Several schemas may define the same terminal.
+        Ok(lark.split_inclusive('\n').collect::<IndexSet<_>>().into_iter().collect())
     }
 
     /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags`. Unless `is_strict`, keywords that cannot be
@@ -168,7 +186,7 @@ impl Compilation<'_> {
                 })
                 .map_err(refusal)?;
         }
-        rewrite::describe_listed(&mut schema);
+        listed::describe(&mut schema);
         // `None` if no value follows the schema.
         let define = |schema: &Value, levels| {
             let mut writer = Writer::new(schema, name, is_strict, levels);
@@ -178,7 +196,10 @@ impl Compilation<'_> {
             };
             let Some(body) = body.map_err(|_| "it is too large")? else { return Ok(None) };
             let rules = format!("{name}: {body}\n{}", writer.rules);
-            self.tenant.compile(None, &format!("start: {name}\n{rules}{PUNCTUATION}")).map(|()| Some(rules))
+            if self.tries_each_schema {
+                self.tenant.compile(None, &format!("start: {name}\n{rules}{PUNCTUATION}"))?;
+            }
+            Ok(Some(rules))
         };
         let rules = match LEVELS.into_iter().find_map(|levels| define(&schema, levels).ok()) {
             Some(rules) if is_strict || rules.is_some() => Ok(rules),
@@ -217,6 +238,14 @@ impl Grammar {
         error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
     }
 
+    fn consume(&mut self, tokens: &[u32]) -> Result<(), GrammarError> {
+        for piece in tokens.chunks(TOKENS_PER_PIECE) {
+            self.step(|id| Request::Consume(id, piece.into()))?;
+            self.tokens.extend(piece);
+        }
+        Ok(())
+    }
+
     fn step(&self, request: impl Fn(u64) -> Request) -> Result<Reply, GrammarError> {
         let Compiled { tenant, lark, original, .. } = &*self.compiled;
         let recipe = Recipe { lark, grammar: original, answer: &self.matcher, tokens: &self.tokens };
@@ -228,7 +257,7 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone() }
+        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
     }
 }
 

@@ -46,8 +46,11 @@ impl Numbers {
                 Err(_) => bounds.steps.retain(is_power_of_ten),
             }
         }
-        let terminal = if lists.is_empty() { within(&bounds) } else { Terminal::AllOf(lists) };
-        Numbers { terminal: Some(terminal).filter(|it| !it.is_empty()), multiples }
+        let terminal = match lists.is_empty() {
+            true => Some(within(&bounds)).filter(|it| *it != Terminal::AnyOf(Vec::new())),
+            false => Some(Terminal::AllOf(lists)).filter(|it| !it.is_empty()),
+        };
+        Numbers { terminal, multiples }
     }
 }
 
@@ -111,7 +114,7 @@ fn within(bounds: &Bounds) -> Terminal {
                 steps: steps.clone(),
             }),
         };
-        ways.push(Terminal::Regex(format!("{sign}{}", either(sizes))));
+        ways.extend((!sizes.is_empty()).then(|| Terminal::Regex(format!("{sign}{}", either(sizes)))));
     }
     ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if is_whole(bounds) { "" } else { "-?" })));
     Terminal::AnyOf(ways)

@@ -13,6 +13,7 @@ use indexmap::{IndexMap, IndexSet};
 use serde_json::Value;
 use std::collections::HashMap;
 use std::ptr;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What all rules for JSON need. Blank space is bounded, or a weak model might write nothing else.
 pub const PUNCTUATION: &str = r#"BLANK: /[ \t]{1,32}|[ \t]{0,2}(\r?\n[ \t]{0,128}){1,2}/
@@ -257,10 +258,10 @@ impl<'a> Writer<'a> {
         Ok(forms)
     }
 
-    /// Defines a terminal, and gives its name.
+    /// Defines a terminal, and gives its name. That is the same in each tool's rules, so a grammar needs the definition only once.
     pub fn terminal(&mut self, terminal: &Terminal) -> Result<String, TooLarge> {
-        let name = self.new_name().to_uppercase();
-        self.define(name, format!(": {terminal}\n"))
+        let body = format!(": {terminal}\n");
+        self.define(format!("TEXTS_{:X}", xxh3_64(body.as_bytes())), body)
     }
 
     /// Defines a rule, and gives its name.

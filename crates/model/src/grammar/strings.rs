@@ -33,6 +33,26 @@ pub enum Spelling {
     Json,
 }
 
+/// What lies to one side of a part of a pattern.
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    AnyLetters,
+    /// Only an anchor, which the part may repeat.
+    Anchor,
+    Pattern,
+}
+
+impl Side {
+    /// For a part that has `count` others between it and this side.
+    fn past(self, count: usize, outermost_is_anchor: bool) -> Side {
+        match count {
+            0 => self,
+            1 if outermost_is_anchor => Side::Anchor,
+            _ => Side::Pattern,
+        }
+    }
+}
+
 impl Spelling {
     /// The strings that follow `choice`. `None` if none does.
     pub fn strings(self, choice: &Choice<'_>) -> Option<Terminal> {
@@ -55,7 +75,11 @@ impl Spelling {
 
     /// The strings in which `pattern` is found. `None` if it is malformed, or looks ahead or around.
     pub fn matching(self, pattern: &str) -> Option<Terminal> {
-        Some(self.whole(self.search(&regex_syntax::parse(&in_rust(pattern)).ok()?, true, true)?))
+        Some(self.whole(self.search(
+            &regex_syntax::parse(&in_rust(pattern)).ok()?,
+            Side::AnyLetters,
+            Side::AnyLetters,
+        )?))
     }
 
     /// Any string, with only the escapes that a listed one may have. So it cannot spell a listed key unnoticed.
@@ -73,25 +97,31 @@ impl Spelling {
     }
 
     fn whole(self, letters: String) -> Terminal {
-        let (letters, quote) = (Terminal::Regex(letters), Terminal::exactly("\""));
-        if self == Spelling::Json { Terminal::Sequence(vec![quote.clone(), letters, quote]) } else { letters }
+        Terminal::Regex(if self == Spelling::Json { format!("\"{letters}\"") } else { letters })
     }
 
-    /// Any letters may come before what `is_first` in a pattern and after what `is_last`, unless that is an anchor.
-    fn search(self, pattern: &Hir, is_first: bool, is_last: bool) -> Option<String> {
-        let free = |is_free| if is_free { self.any_letters() } else { String::new() };
+    /// Spells a part of a pattern, given what lies `before` and `after` it.
+    fn search(self, pattern: &Hir, before: Side, after: Side) -> Option<String> {
+        let free = |side| if side == Side::AnyLetters { self.any_letters() } else { String::new() };
         let inner = match pattern.kind() {
-            HirKind::Look(Look::Start) if is_first => return Some(free(is_last)),
-            HirKind::Look(Look::End) if is_last => return Some(free(is_first)),
+            HirKind::Look(Look::Start) if before != Side::Pattern => return Some(free(after)),
+            HirKind::Look(Look::End) if after != Side::Pattern => return Some(free(before)),
             HirKind::Look(_) => return None,
-            HirKind::Capture(group) => return self.search(&group.sub, is_first, is_last),
+            HirKind::Capture(group) => return self.search(&group.sub, before, after),
             HirKind::Alternation(ways) => {
-                let ways = ways.iter().map(|way| self.search(way, is_first, is_last));
+                let ways = ways.iter().map(|way| self.search(way, before, after));
                 return ways.collect::<Option<Vec<_>>>().map(either);
             }
             HirKind::Concat(parts) => {
-                let part =
-                    |(at, part)| self.search(part, is_first && at == 0, is_last && at + 1 == parts.len());
+                let (first, last) = (&parts[0], &parts[parts.len() - 1]);
+                let part = |(at, part)| {
+                    let before = before.past(at, *first.kind() == HirKind::Look(Look::Start));
+                    self.search(
+                        part,
+                        before,
+                        after.past(parts.len() - 1 - at, *last.kind() == HirKind::Look(Look::End)),
+                    )
+                };
                 return parts.iter().enumerate().map(part).collect();
             }
             HirKind::Empty => String::new(),
@@ -100,10 +130,14 @@ impl Spelling {
             HirKind::Class(Class::Bytes(bytes)) => self.class(&bytes.to_unicode_class()?),
             HirKind::Repetition(repeated) => {
                 let most = repeated.max.map(|most| most.to_string()).unwrap_or_default();
-                format!("(?:{}){{{},{most}}}", self.search(&repeated.sub, false, false)?, repeated.min)
+                format!(
+                    "(?:{}){{{},{most}}}",
+                    self.search(&repeated.sub, Side::Pattern, Side::Pattern)?,
+                    repeated.min
+                )
             }
         };
-        Some(free(is_first) + &inner + &free(is_last))
+        Some(free(before) + &inner + &free(after))
     }
 
     fn any_letters(self) -> String {

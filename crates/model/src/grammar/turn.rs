@@ -23,15 +23,21 @@ pub fn rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Stri
     }
     let start = match (format.thoughts, format.start) {
         (ThoughtFormat::Tags(tags), Start::BeforeThoughts | Start::InThoughts) => {
-            let thoughts = format!("thoughts[lazy]: TEXT {}\n", literal(tags.close()));
-            match format.start {
-                Start::InThoughts => format!("start: thoughts body\n{thoughts}"),
+            let start = match format.start {
+                Start::InThoughts => "start: thinking\n".into(),
                 // Being lazy, the opening wins over free text that starts alike.
-                _ => format!(
-                    "start: (opening thoughts)? body\nopening[lazy]: {}\n{thoughts}",
-                    any_of(&tags.openings())
-                ),
-            }
+                _ => format!("start: opening thinking | body\nopening[lazy]: {}\n", any_of(&tags.openings())),
+            };
+            // Models sometimes leave out the closing tag.
+            let unclosed = match format.openings_in_thoughts() {
+                _ if format.has_free_text => " | TEXT".into(),
+                openings if openings.is_empty() => String::new(),
+                openings => format!(" | unclosed calls\nunclosed[lazy]: TEXT {}", any_of(&openings)),
+            };
+            format!(
+                "{start}thinking: thoughts body{unclosed}\nthoughts[lazy]: TEXT {}\n",
+                literal(tags.close())
+            )
         }
         _ => "start: body\n".into(),
     };
@@ -45,7 +51,21 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
     // A line break would commit a model that means to begin a call with one.
     let blank = if format.calls.is_some() { "\" \"" } else { r"/[ \n]{1,3}/" };
     let json = ending.is_json.then(|| format!("answer: {gap} {blank}? json\n"));
-    let Some(calls) = &format.calls else { return Ok(format!("body: answer\n{}", json.unwrap_or_default())) };
+    // Free text, in which no call begins.
+    let words = |calls: &CallFormat| match calls.marker() {
+        Some(_) => format!("WORDS: TEXT & ~(TEXT {} TEXT)\n", any_of(&calls.markers())),
+        None => {
+            let heads =
+                chat.tools.iter().chain(&chat.loaded_tools).flat_map(|tool| calls.bare_heads(&tool.name));
+            format!("WORDS: TEXT & ~({any_gap} {} TEXT)\n", any_of(&Vec::from_iter(heads)))
+        }
+    };
+    let Some(calls) = &format.calls else {
+        return Ok(match (json, &format.forbidden_calls) {
+            (None, Some(calls)) => format!("body: WORDS\n{}", words(calls)),
+            (json, _) => format!("body: answer\n{}", json.unwrap_or_default()),
+        });
+    };
     let openings = any_of(&calls.openings());
     let open = format!("OPEN: {gap} {openings}\n");
     let body = match (json, calls.marker()) {
@@ -61,7 +81,12 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
             format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
         }
         (None, None) => {
-            format!("body: ANSWER | OPEN calls\nANSWER: TEXT & ~({any_gap} {openings} TEXT)\n{open}")
+            let head = |(index, name): (_, &String)| {
+                format!("HEAD_{index}: {gap} {}\n", any_of(&calls.bare_heads(name)))
+            };
+            let heads = String::from_iter(ending.tools.iter().enumerate().map(head));
+            let first = each_tool(ending, |index, _| format!("HEAD_{index}"));
+            format!("body: WORDS | ({first}) after_call\n{heads}{}", words(calls))
         }
     };
     Ok(body + &calls_rules(calls, ending))
@@ -78,7 +103,10 @@ fn calls_rules(format: &CallFormat, ending: &Ending) -> String {
     };
     let headers: String = ending.tools.iter().enumerate().map(header).collect();
     let call = each_tool(ending, |index, _| format!("HEADER_{index}"));
-    format!("calls: call {more} {}\ncall: {call}\n{headers}", literal(&format.close))
+    format!(
+        "calls: call after_call\nafter_call: {more} {} \"\"\ncall: {call}\n{headers}",
+        literal(&format.close)
+    )
 }
 
 /// A choice of any tool's `header`, followed by its arguments.
@@ -97,7 +125,7 @@ fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String 
     let (channel, end) = (any_of(&harmony::CALL_CHANNELS), any_of(&harmony::CALL_HEADER_ENDS));
     let call_header = |_, name: &str| {
         let recipient = literal(&format!("{}{name}", harmony::RECIPIENT));
-        format!("({channel} {recipient} | {recipient} {channel}) {end}")
+        format!("({channel} {recipient} {channel}? | {recipient} {channel}) {end}")
     };
     let next = literal(harmony::NEXT_MESSAGE);
     let last = match each_tool(ending, call_header) {
@@ -107,14 +135,16 @@ fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String 
     };
     let start = match format.start {
         Start::BeforeThoughts => "turn".into(),
-        Start::InThoughts => "message turn".into(),
+        Start::InThoughts => "aside".into(),
         _ if chat.must_call() => format!("{next} turn"),
         _ => "answer".into(),
     };
     let asides = [harmony::THOUGHTS, harmony::PREAMBLE];
     let aside = any_of(&asides[..if format.has_free_text { 2 } else { 1 }]);
+    let or_last = if format.has_free_text { " | WORDS" } else { "" };
     format!(
-        "start: {start}\nturn: ({aside} message)* ({last})\nanswer: {answer}\nmessage[lazy]: WORDS {next}\n\
+        "start: {start}\nturn: {aside} aside | {last}\naside: message turn{or_last}\n\
+         answer: {answer}\nmessage[lazy]: WORDS {next}\n\
          WORDS: TEXT & ~(TEXT {} TEXT)\n",
         any_of(&harmony::CONTROLS)
     )

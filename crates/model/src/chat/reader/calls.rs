@@ -38,6 +38,11 @@ enum State {
 }
 
 impl CallReader {
+    /// For a call whose name has been read, and whose arguments are JSON.
+    pub fn after_head() -> CallReader {
+        CallReader { state: State::Object(JsonScanner::default()), ..CallReader::default() }
+    }
+
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
         let calls: &CallFormat = format.calls.as_ref()?;
@@ -105,6 +110,13 @@ impl CallReader {
             }
             State::Undecided { key, text } => {
                 unread.move_until(&value_ends, text)?;
+                // A string in a list or an object may have the closing tag in it. A bare one may not.
+                while JsonScanner::is_in_inner_string(text)
+                    && !format.parameters(&self.tool).may_be_text(key, text)
+                {
+                    *text += value_ends[unread.skip(&value_ends)?];
+                    unread.move_until(&value_ends, text)?;
+                }
                 *json += &self.arguments.whole(key, text, tags, format.parameters(&self.tool));
                 State::AfterValue
             }

@@ -35,6 +35,7 @@ impl State {
 impl HarmonyReader {
     pub fn new(format: &AnswerFormat) -> HarmonyReader {
         let state = match format.start {
+            _ if !format.begun_json.is_empty() => State::Json,
             Start::InThoughts => State::Thoughts,
             Start::AfterThoughts | Start::InAnswer if format.has_free_text => State::Text,
             _ => State::BetweenMessages,

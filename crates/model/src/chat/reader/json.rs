@@ -17,6 +17,12 @@ impl JsonScanner {
         last.map(|at| at + 1)
     }
 
+    /// Whether `text` begins a list or an object, and stops within one of its strings.
+    pub fn is_in_inner_string(text: &str) -> bool {
+        let mut scanner = JsonScanner::default();
+        text.starts_with(['[', '{']) && scanner.end_of_value(text).is_none() && scanner.in_string
+    }
+
     fn scan(&mut self, byte: u8) {
         match byte {
             _ if std::mem::take(&mut self.is_escaped) => {}

@@ -9,6 +9,8 @@ mod harmony;
 mod inline;
 mod json;
 mod parts;
+mod pythonic;
+mod unbound;
 mod unread;
 
 use super::{AnswerFormat, ThoughtFormat};
@@ -25,6 +27,8 @@ pub struct AnswerReader {
     utf8: Utf8Stream,
     unread: Unread,
     markup: Markup,
+    /// The latest token ends a turn.
+    has_ended: bool,
 }
 
 #[derive(Clone)]
@@ -38,19 +42,35 @@ impl AnswerReader {
     pub fn new(format: AnswerFormat) -> AnswerReader {
         let markup = match format.thoughts {
             ThoughtFormat::Harmony => Markup::Harmony(HarmonyReader::new(&format)),
-            _ => Markup::Inline(InlineReader::new(format.start)),
+            _ => Markup::Inline(InlineReader::new(&format)),
         };
-        AnswerReader { format, utf8: Utf8Stream::default(), unread: Unread::default(), markup }
+        AnswerReader {
+            format,
+            utf8: Utf8Stream::default(),
+            unread: Unread::default(),
+            markup,
+            has_ended: false,
+        }
     }
 
     /// Takes the answer's next token, and gives what is now sure.
     pub fn push(&mut self, model: &Model, token: u32) -> Parts {
-        let spelling = model.token_spelling(token);
-        let is_markup = self.expects_markup()
-            && !model.info().end_tokens.contains(&token)
-            && str::from_utf8(&spelling).is_ok_and(|spelling| self.format.mentions(spelling));
-        let text = self.utf8.push(&if is_markup { spelling } else { model.token_bytes(token) });
+        self.has_ended = model.info().end_tokens.contains(&token);
+        let spell = if self.is_markup(model, token) { Model::token_spelling } else { Model::token_bytes };
+        let text = self.utf8.push(&spell(model, token));
         self.read(&text)
+    }
+
+    /// Whether this next `token` is a control token that is neither text nor markup.
+    pub fn passes_over(&self, model: &Model, token: u32) -> bool {
+        model.token_bytes(token).is_empty() && !self.is_markup(model, token)
+    }
+
+    fn is_markup(&self, model: &Model, token: u32) -> bool {
+        self.expects_markup()
+            && !model.info().end_tokens.contains(&token)
+            && str::from_utf8(&model.token_spelling(token))
+                .is_ok_and(|spelling| self.format.mentions(spelling))
     }
 
     /// Whether the tokens so far end within thoughts.
@@ -66,7 +86,7 @@ impl AnswerReader {
         let rest = self.utf8.finish();
         let (mut parts, rest) = (self.read(&rest), self.unread.take_all());
         match &self.markup {
-            Markup::Inline(reader) => reader.finish(&rest, &mut parts),
+            Markup::Inline(reader) => parts.append(reader.finish(&self.format, rest, self.has_ended)),
             Markup::Harmony(reader) => reader.finish(&rest, &mut parts),
         }
         parts
@@ -85,6 +105,7 @@ impl AnswerReader {
     pub(crate) fn read_in_chunks(mut self, text: &str, size: usize) -> Parts {
         let (mut whole, letters) = (Parts::default(), Vec::from_iter(text.chars()));
         letters.chunks(size).for_each(|chunk| whole.append(self.read(&String::from_iter(chunk))));
+        self.has_ended = true;
         whole.append(self.finish());
         whole
     }

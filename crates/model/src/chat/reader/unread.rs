@@ -53,6 +53,15 @@ impl Unread {
         is_there.then(|| drop(self.0.drain(..at - end)))
     }
 
+    /// The same, but it stops short of the blank space and the marker, which may yet turn out to be text.
+    pub fn move_short_of(&mut self, markers: &[&str], text: &mut String) {
+        text.extend(self.0.drain(..self.0[..self.first_possible(markers)].trim_end().len()));
+    }
+
+    pub fn has_any(&self, markers: &[&str]) -> bool {
+        markers.iter().any(|marker| self.0.contains(marker))
+    }
+
     /// Moves JSON into `text`. `None` until `find_end` gives the length of what is left of it.
     pub fn move_json(
         &mut self,

@@ -172,6 +172,18 @@ fn at_the_edges_of_bounds_and_formats() {
 }
 
 #[test]
+fn a_list_in_tags_may_quote_the_closing_tag_under_any_key() {
+    let list = json!({"anyOf": [{"const": "all"}, {"type": "array"}]});
+    let request = as_tool(true)(&json!({"properties": {"a": list}, "additionalProperties": list}));
+    for key in ["a", "b"] {
+        let value = json!(["x</arg_value>y"]);
+        let call =
+            format!("<tool_call>f\n<arg_key>{key}</arg_key>\n<arg_value>{value}</arg_value>\n</tool_call>");
+        assert_eq!(glm().read(&request, &call), called("", "", &[("f", json!({key: value}))]));
+    }
+}
+
+#[test]
 fn blank_space_and_early_keys_have_an_end() {
     let (qwen, request) = (qwen3(), as_format(&json!({"required": ["a"]})));
     for (filler, most) in [("\n", 2), (" ", 32), ("\"b\":1,", 4)] {

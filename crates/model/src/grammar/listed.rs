@@ -1,26 +1,11 @@
-//! Puts a caller's schema into the form from which rules are written.
+//! Objects and arrays that a schema lists as values.
 
 use serde_json::{Value, json};
 
-/// The schema of a tool's arguments. A function takes none but those that it lists, though its schema seldom says so.
-pub fn arguments(parameters: &Value) -> Value {
-    let mut schema = parameters.clone();
-    schema["type"] = "object".into();
-    let says_more = ["additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"];
-    let mut required = parameters["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
-    if let Some(listed) = parameters["properties"].as_object()
-        && says_more.iter().all(|&keyword| parameters.get(keyword).is_none())
-        && required.all(|key| listed.contains_key(key))
-    {
-        schema["additionalProperties"] = false.into();
-    }
-    schema
-}
-
 /// Gives each object and array in a `const` or an `enum` a schema of its own, so that it can be written as any other.
-pub fn describe_listed(schema: &mut Value) {
+pub fn describe(schema: &mut Value) {
     let Value::Object(keywords) = schema else {
-        return schema.as_array_mut().into_iter().flatten().for_each(describe_listed);
+        return schema.as_array_mut().into_iter().flatten().for_each(describe);
     };
     let mut unions = Vec::new();
     for (keyword, value) in keywords.iter_mut() {
@@ -29,9 +14,9 @@ pub fn describe_listed(schema: &mut Value) {
             ("enum", Value::Array(values)) => unions.extend(union(values)),
             ("default" | "examples", _) => {}
             ("properties" | "patternProperties" | "$defs" | "definitions", Value::Object(named)) => {
-                named.values_mut().for_each(describe_listed)
+                named.values_mut().for_each(describe)
             }
-            (_, value) => describe_listed(value),
+            (_, value) => describe(value),
         }
     }
     if !unions.is_empty()
