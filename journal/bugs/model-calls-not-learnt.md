@@ -12,4 +12,4 @@ calls, which came back as text.
 
 **Test.** `crates/model/src/grammar/tests/call_formats.rs`.
 
-**Left.** A format with no marker at all, such as `[f(a=1)]`, cannot be told from text. Such a model is only asked for ours.
+A format with no marker at all, such as `[f(a=1)]`, has [an entry of its own](grammar-pythonic-call-comes-back-as-text.md).

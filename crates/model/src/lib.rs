@@ -58,6 +58,7 @@ mod reference;
 mod sampler;
 mod sampling;
 pub mod sandbox;
+mod schema;
 mod seeded;
 mod shortlist;
 mod spec;

@@ -30,6 +30,10 @@ impl LoadedTools {
         format!("You can no longer call the function `{name}`.")
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
     pub fn callable(self) -> Vec<Tool> {
         self.0.into_values().filter_map(|(tool, is_callable)| is_callable.then_some(tool)).collect()
     }

@@ -44,7 +44,8 @@ pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<P
 fn bind(schemas: &Schemas, choice: Piece) -> Vec<(Value, String)> {
     let calls = choice.parts.whole_calls(|_| String::new());
     if calls.is_empty() {
-        return schemas.answer.clone().map(|schema| (schema, choice.parts.text)).into_iter().collect();
+        let whole = schemas.begun_json.clone() + &choice.parts.text;
+        return schemas.answer.clone().map(|schema| (schema, whole)).into_iter().collect();
     }
     let schema_of = |name: &str| {
         // Where several tools share a name, a call need only fit one.

@@ -3,6 +3,7 @@
 use super::message::CallShape;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// Calls are written as `open NAME middle ARGUMENTS (between NAME middle ARGUMENTS)* close`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub(crate) struct CallFormat {
     /// What the model's own calls begin with, if we could not learn the rest of them. It then stands for our marker too, so that a
     /// model which falls back on its training is led into a call that we can read.
     pub own_marker: Option<String>,
+    /// Whether its own calls are Python's, such as `[f(a=1)]`, which need no marker.
+    pub is_pythonic: bool,
 }
 
 /// Each argument is written as `open KEY (before_string | before_json) VALUE close`.
@@ -29,6 +32,23 @@ pub(crate) struct ArgumentTags {
     pub before_string: String,
     pub before_json: String,
     pub close: String,
+    /// How the template writes `null`, `true` and `false`. Many write them as Python does.
+    pub own_words: [String; 3],
+}
+
+impl ArgumentTags {
+    pub const JSON_WORDS: [&str; 3] = ["null", "true", "false"];
+
+    /// Whether they say of each value if it is a string.
+    pub fn mark_strings(&self) -> bool {
+        self.before_string != self.before_json
+    }
+
+    /// Each spelling of `null`, `true` and `false`, with its value.
+    pub fn words(&self) -> impl Iterator<Item = (&str, Value)> {
+        let spellings = Self::JSON_WORDS.into_iter().chain(self.own_words.iter().map(String::as_str));
+        spellings.zip([Value::Null, true.into(), false.into()].into_iter().cycle())
+    }
 }
 
 /// What a template does about tools.
@@ -54,11 +74,12 @@ impl CallFormat {
             close: close.into(),
             support: Support::None,
             own_marker: None,
+            is_pythonic: false,
         }
     }
 
     /// The text with which the model announces a call, such as `<tool_call>`. `None` if a call is bare JSON: only
-    /// an answer that starts with one of the [`openings`](Self::openings) is then a call.
+    /// an answer that starts with one of the [`bare_heads`](Self::bare_heads) is then a call.
     pub fn marker(&self) -> Option<&str> {
         let before_json = self.open.split('{').next().unwrap_or_default();
         let first_tag = before_json.split_inclusive('>').next().filter(|tag| tag.starts_with('<'));
@@ -88,6 +109,12 @@ impl CallFormat {
         let own =
             self.marker().zip(self.own_marker.as_ref()).map(|(ours, own)| self.open.replacen(ours, own, 1));
         [self.open.clone()].into_iter().chain(typed).chain(own).collect()
+    }
+
+    /// All that stands before the arguments of a call with no marker. Any less could begin an ordinary JSON answer.
+    pub fn bare_heads(&self, name: &str) -> Vec<String> {
+        let spaced = self.openings().into_iter().map(|opening| opening + name + &self.middle);
+        spaced.flat_map(|head| [head.replace(' ', ""), head]).collect()
     }
 
     /// Whether `text` is part of what stands around names and arguments.
@@ -142,6 +169,13 @@ impl CallFormat {
              {result}If you need no function, just answer."
         );
         append(&mut messages[0].content, "\n\n", &instructions);
+    }
+
+    /// What a model is told when it may call nothing. A grammar is enough where a call begins with a token that the model was trained
+    /// to mean it. Any other model has begun its call before a grammar can tell, and would only misspell it.
+    pub fn plea_for_words(&self) -> Option<ChatMessage> {
+        let plea = "Now answer the user directly, without a function.";
+        (self.support == Support::None || self.marker().is_none()).then(|| ChatMessage::new("system", plea))
     }
 
     pub(super) fn write(&self, name: &str, arguments: &str) -> String {

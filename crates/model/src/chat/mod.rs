@@ -23,6 +23,7 @@ mod turn;
 use crate::{InputError, Model};
 use serde::Deserialize;
 use serde_json::{Map, Value};
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 pub use answer_format::AnswerFormat;
@@ -50,6 +51,8 @@ pub struct Chat {
     /// It may call these too, but the template does not list them. A message shows their [definitions](Tool::definition), so that
     /// adding one changes nothing before that message.
     pub loaded_tools: Vec<Tool>,
+    /// The names of those among `tools` that it may call no more. The template still lists them, so the prompt's start stays the same.
+    pub removed_tools: BTreeSet<String>,
     /// Whether it must call one.
     pub tool_choice: ToolChoice,
     /// Whether one turn may hold several calls.
@@ -70,6 +73,7 @@ impl Default for Chat {
             messages: Vec::new(),
             tools: Vec::new(),
             loaded_tools: Vec::new(),
+            removed_tools: BTreeSet::new(),
             tool_choice: ToolChoice::Auto,
             parallel_tool_calls: true,
             response_format: ResponseFormat::Text,
@@ -141,7 +145,8 @@ impl Chat {
 
     /// The tools that `tool_choice` leaves.
     pub fn callable_tools(&self) -> impl Iterator<Item = &Tool> + Clone {
-        self.tools.iter().chain(&self.loaded_tools).filter(|tool| match &self.tool_choice {
+        let listed = self.tools.iter().filter(|tool| !self.removed_tools.contains(&tool.name));
+        listed.chain(&self.loaded_tools).filter(|tool| match &self.tool_choice {
             ToolChoice::None => false,
             ToolChoice::Auto | ToolChoice::Required => true,
             ToolChoice::Named(name) => *name == tool.name,
@@ -151,6 +156,11 @@ impl Chat {
     /// Whether the answer must be a tool call.
     pub fn must_call(&self) -> bool {
         matches!(self.tool_choice, ToolChoice::Required | ToolChoice::Named(_))
+    }
+
+    /// Whether the model is shown tools, and may call none of them.
+    pub(crate) fn must_not_call(&self) -> bool {
+        self.callable_tools().next().is_none() && self.tools.len() + self.loaded_tools.len() > 0
     }
 
     fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), InputError> {
@@ -184,6 +194,9 @@ impl Chat {
         };
         let mut earlier = number_calls(earlier);
         prefix::drop_billing_lines(&mut earlier);
+        if self.must_not_call() {
+            earlier.extend(calls.as_ref().and_then(CallFormat::plea_for_words));
+        }
         let (text, start) = match begun {
             Some(begun) => renderer.resume(&earlier, begun)?,
             None => renderer.open_turn(&earlier)?,

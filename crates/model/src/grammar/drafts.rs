@@ -1,7 +1,6 @@
 //! A grammar as a drafter uses it: apart from the answer's own, and taking tokens back.
 
 use super::matchers::Request;
-use super::pool::TOKENS_PER_PIECE;
 use super::{Compiled, Grammar, GrammarError};
 use crate::draft::shared_prefix;
 use std::sync::Arc;
@@ -15,7 +14,7 @@ impl Grammar {
         let (original, matcher) = (tenant.new_handle(), tenant.new_handle());
         let (lark, banned, end_tokens) = (lark.clone(), banned.clone(), end_tokens.clone());
         let compiled = Arc::new(Compiled { tenant, lark, original, field, banned, end_tokens });
-        Grammar { compiled, matcher, tokens: Vec::new() }
+        Grammar { compiled, matcher, tokens: self.tokens[..self.begun].into(), begun: self.begun }
     }
 
     /// Whether each token may follow `answer`, however that differs from the last call's.
@@ -24,15 +23,13 @@ impl Grammar {
         answer: &[u32],
         vocabulary: u32,
     ) -> Result<Vec<bool>, GrammarError> {
-        let shared = shared_prefix(&self.tokens, answer);
-        if shared < self.tokens.len() {
-            self.step(|id| Request::Rollback(id, self.tokens.len() - shared))?;
-            self.tokens.truncate(shared);
+        let shared = shared_prefix(&self.tokens[self.begun..], answer);
+        let kept = self.begun + shared;
+        if kept < self.tokens.len() {
+            self.step(|id| Request::Rollback(id, self.tokens.len() - kept))?;
+            self.tokens.truncate(kept);
         }
-        for piece in answer[shared..].chunks(TOKENS_PER_PIECE) {
-            self.step(|id| Request::Consume(id, piece.into()))?;
-            self.tokens.extend(piece);
-        }
+        self.consume(&answer[shared..])?;
         self.allowed(vocabulary)
     }
 }

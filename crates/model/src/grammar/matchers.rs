@@ -13,6 +13,10 @@ use std::sync::Arc;
 const LONGEST_TOKEN: usize = 255;
 /// A matcher gets new fuel only with a mask, so a replay computes one after so many tokens.
 const TOKENS_PER_REFUEL: usize = 16;
+/// The ways in which an answer may go on at one place. Each object of a union takes several.
+const MOST_ITEMS_IN_ROW: usize = 20_000;
+/// The library's own would not do for some hundreds of bounded numbers. The sandbox bounds the time.
+const FUEL_TO_COMPILE: u64 = 20_000_000;
 
 /// The compiled grammars, and a copy of one for each answer that is being written. Each has an id.
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub enum Request {
         from: u64,
         to: u64,
     },
+    /// Asks for any tokens that spell a text.
+    Spell(String),
     Mask(u64),
     Consume(u64, Vec<u32>),
     /// Takes back so many tokens.
@@ -45,6 +51,7 @@ pub enum Reply {
     Unknown,
     /// A bit for each token, and one more for the end.
     Mask(Vec<u32>),
+    Tokens(Vec<u32>),
     Consumed {
         is_complete: bool,
     },
@@ -70,6 +77,10 @@ impl Service for Matchers {
                 let Some(matcher) = self.by_id.get(&from) else { return Ok(Reply::Unknown) };
                 // The two share no budget of states.
                 self.by_id.insert(to, matcher.deep_clone());
+            }
+            Request::Spell(text) => {
+                let trie = self.factory.as_ref().expect("the vocabulary comes first").tok_env().tok_trie();
+                return Ok(Reply::Tokens(trie.greedy_tokenize(text.as_bytes())));
             }
             Request::Mask(id) => {
                 let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
@@ -108,5 +119,7 @@ fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
         Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 1, end), &words)));
     let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
     factory.quiet().limits_mut().verbose_errors = false;
+    factory.limits_mut().max_items_in_row = MOST_ITEMS_IN_ROW;
+    factory.limits_mut().initial_lexer_fuel = FUEL_TO_COMPILE;
     factory
 }

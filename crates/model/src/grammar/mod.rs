@@ -4,13 +4,19 @@
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
 mod any_order;
+mod begun;
 mod drafts;
+mod formats;
 mod lark;
+mod listed;
 mod matchers;
+mod numbers;
 mod objects;
 mod pool;
 mod schema_limits;
+mod strings;
 mod tagged;
+mod terminal;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -19,11 +25,13 @@ pub use self::lark::GrammarError;
 use self::lark::error;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
-use self::pool::{Handle, Pool, Recipe, Tenant};
-use self::tagged::{Rigour, TaggedRules};
+use self::objects::{PUNCTUATION, Writer};
+use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
+use crate::chat::parameter::Parameters;
 use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -31,6 +39,8 @@ use std::thread;
 
 /// Enough for the deepest schema within `schema_limits`. It is only address space until a schema goes that deep.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
+/// How many levels of values a schema binds. The first bounds the stack, and each other is tried if the rules are still too large.
+const LEVELS: [usize; 4] = [200, 4, 2, 1];
 
 /// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
 pub struct GrammarCompiler {
@@ -46,6 +56,8 @@ pub struct Grammar {
     matcher: Handle,
     /// The answer so far.
     tokens: Vec<u32>,
+    /// How many of them spell what the caller has written.
+    begun: usize,
 }
 
 /// What all answers to one request share.
@@ -65,14 +77,8 @@ struct Compiled {
 struct Compilation<'a> {
     compiler: &'a GrammarCompiler,
     tenant: Tenant,
-}
-
-/// What JSON is written for.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Arguments,
-    /// Its required keys keep the schema's order, in which callers put reasons before conclusions. None is lost by that.
-    Answer,
+    /// The whole did not compile, so each schema's rules are first compiled alone.
+    tries_each_schema: bool,
 }
 
 impl GrammarCompiler {
@@ -87,10 +93,10 @@ impl GrammarCompiler {
         if tools.is_empty() && chat.must_call() {
             return Err(error("tool_choice", "it asks for a tool that is not among `tools`"));
         }
-        if tools.is_empty() && chat.response_format == ResponseFormat::Text {
+        if tools.is_empty() && chat.response_format == ResponseFormat::Text && !chat.must_not_call() {
             return Ok(None);
         }
-        let compilation = Compilation { compiler: self, tenant: self.pool.admit() };
+        let compilation = Compilation { compiler: self, tenant: self.pool.admit(), tries_each_schema: false };
         thread::scope(|scope| {
             let builder = thread::Builder::new().stack_size(COMPILER_STACK_BYTES);
             match builder
@@ -117,87 +123,90 @@ impl GrammarCompiler {
 }
 
 impl Compilation<'_> {
-    fn build(self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+    fn build(mut self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
         let end_tokens = self.compiler.model.info().end_tokens.clone();
+        let mut lark = self.lark(chat, format, tools)?;
+        let field = if tools.is_empty() { "response_format" } else { "tools" };
+        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
+        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
+        if self.tenant.compile(Some(&original), &lark).is_err() {
+            self.tries_each_schema = true;
+            lark = self.lark(chat, format, tools)?;
+            self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
+        }
+        let matcher = self.tenant.new_handle();
+        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+            .after(&format.begun_json)
+    }
+
+    fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => Some(
-                self.json_rule(schema, true, Purpose::Answer)
+                self.rules("json", schema.clone(), true, None)
                     .map_err(|problem| error("response_format", problem))?,
             ),
         };
         // A model with no end token could never say that it has made its last call.
         let may_repeat = chat.parallel_tool_calls
             && !matches!(chat.tool_choice, ToolChoice::Named(_))
-            && !end_tokens.is_empty();
+            && !self.compiler.model.info().end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
-        let mut lark = turn::rules(chat, format, &Ending { json, tools: names, may_repeat })?;
+        let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
+        let mut lark = turn::rules(chat, format, &ending)? + PUNCTUATION + &json.unwrap_or_default();
+        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
         for (index, tool) in tools.iter().enumerate() {
-            let name = format!("arguments_{index}");
-            lark += &match format.calls.as_ref().and_then(|calls| calls.tags.as_ref()) {
-                Some(tags) => self.tagged_rules(&name, tool, tags)?,
-                None => format!("{name}: {}\n", self.arguments_rule(tool)?),
+            let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
+            lark += &self
+                .rules(&name, schema, tool.strict, tags)
+                .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
+        }
+        // Several schemas may define the same terminal.
+        Ok(lark.split_inclusive('\n').collect::<IndexSet<_>>().into_iter().collect())
+    }
+
+    /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags`. Unless `is_strict`, keywords that cannot be
+    /// enforced are skipped. Where the rules would be too large they allow more, and never less.
+    fn rules(
+        &self,
+        name: &str,
+        mut schema: Value,
+        is_strict: bool,
+        tags: Option<&ArgumentTags>,
+    ) -> Result<String, String> {
+        let refusal = |problem: String| format!("the schema cannot be enforced: {problem}");
+        let is_exact = schema_limits::check_written(&mut schema);
+        if is_strict {
+            // The library knows each keyword that no grammar enforces, and shows that no value follows two choices of a `oneOf`.
+            is_exact
+                .and_then(|()| schema_limits::check(&schema))
+                .and_then(|()| {
+                    self.tenant.compile(None, &format!("start: {}", lark::library_json(schema.clone())))
+                })
+                .map_err(refusal)?;
+        }
+        listed::describe(&mut schema);
+        // `None` if no value follows the schema.
+        let define = |schema: &Value, levels| {
+            let mut writer = Writer::new(schema, name, is_strict, levels);
+            let body = match tags {
+                Some(tags) => tagged::arguments(&mut writer, tags),
+                None => writer.value(vec![schema]),
             };
-        }
-        let field = if tools.is_empty() { "response_format" } else { "tools" };
-        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
-        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
-        self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
-        let matcher = self.tenant.new_handle();
-        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Ok(Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new() })
-    }
-
-    /// Defines `name` as the arguments of `tool`, each in `tags`.
-    fn tagged_rules(&self, name: &str, tool: &Tool, tags: &ArgumentTags) -> Result<String, GrammarError> {
-        let define = |rigour| {
-            // The limits hold for the schema as a whole, though its parameters are compiled one by one.
-            if rigour != Rigour::Names {
-                self.json_rule(&tool.parameters, tool.strict, Purpose::Arguments)?;
+            let Some(body) = body.map_err(|_| "it is too large")? else { return Ok(None) };
+            let rules = format!("{name}: {body}\n{}", writer.rules);
+            if self.tries_each_schema {
+                self.tenant.compile(None, &format!("start: {name}\n{rules}{PUNCTUATION}"))?;
             }
-            let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict, Purpose::Arguments);
-            let rules = TaggedRules { tags, schema: &tool.parameters, rigour, json_rule }.define(name)?;
-            self.tenant.compile(None, &format!("start: {name}\n{rules}{}", turn::TEXT)).map(|()| rules)
+            Ok(Some(rules))
         };
-        let rules = if tool.strict {
-            define(Rigour::Strict)
-        } else {
-            define(Rigour::Lax).or_else(|_| define(Rigour::Names))
+        let rules = match LEVELS.into_iter().find_map(|levels| define(&schema, levels).ok()) {
+            Some(rules) if is_strict || rules.is_some() => Ok(rules),
+            _ if tags.is_some() => define(&Parameters(&schema).outline(), 1),
+            _ => define(&json!({"type": schema["type"]}), 1),
         };
-        rules.map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
-    }
-
-    fn arguments_rule(&self, tool: &Tool) -> Result<String, GrammarError> {
-        let mut schema = tool.parameters.clone();
-        schema["type"] = "object".into();
-        // A function takes no arguments but those that it lists, though its schema seldom says so.
-        let says_more =
-            ["additionalProperties", "allOf", "anyOf", "oneOf", "$ref"].map(|key| schema.get(key).is_some());
-        if schema.get("properties").is_some() && !says_more.contains(&true) {
-            schema["additionalProperties"] = false.into();
-        }
-        self.json_rule(&schema, tool.strict, Purpose::Arguments)
-            .or_else(|problem| {
-                if tool.strict {
-                    Err(problem)
-                } else {
-                    self.json_rule(&json!({"type": "object"}), true, Purpose::Arguments)
-                }
-            })
-            .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
-    }
-
-    /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
-    fn json_rule(&self, schema: &Value, is_strict: bool, purpose: Purpose) -> Result<String, String> {
-        let mut schema = schema.clone();
-        schema_limits::check_written(&mut schema)
-            .and_then(|()| schema_limits::check(&schema, is_strict))
-            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
-        let compiled = |rule: String| self.tenant.compile(None, &format!("start: {rule}")).map(|()| rule);
-        let in_order = compiled(lark::library_json(schema.clone(), is_strict))
-            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
-        let in_any_order = objects::rule(&schema, is_strict, purpose == Purpose::Answer);
-        Ok(in_any_order.and_then(|rule| compiled(rule).ok()).unwrap_or(in_order))
+        rules.and_then(|rules| rules.ok_or("no value that follows it can be written".into())).map_err(refusal)
     }
 }
 
@@ -229,6 +238,14 @@ impl Grammar {
         error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
     }
 
+    fn consume(&mut self, tokens: &[u32]) -> Result<(), GrammarError> {
+        for piece in tokens.chunks(TOKENS_PER_PIECE) {
+            self.step(|id| Request::Consume(id, piece.into()))?;
+            self.tokens.extend(piece);
+        }
+        Ok(())
+    }
+
     fn step(&self, request: impl Fn(u64) -> Request) -> Result<Reply, GrammarError> {
         let Compiled { tenant, lark, original, .. } = &*self.compiled;
         let recipe = Recipe { lark, grammar: original, answer: &self.matcher, tokens: &self.tokens };
@@ -240,7 +257,7 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone() }
+        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
     }
 }
 

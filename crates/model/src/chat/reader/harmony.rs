@@ -35,6 +35,7 @@ impl State {
 impl HarmonyReader {
     pub fn new(format: &AnswerFormat) -> HarmonyReader {
         let state = match format.start {
+            _ if !format.begun_json.is_empty() => State::Json,
             Start::InThoughts => State::Thoughts,
             Start::AfterThoughts | Start::InAnswer if format.has_free_text => State::Text,
             _ => State::BetweenMessages,
@@ -68,7 +69,7 @@ impl HarmonyReader {
             State::Text => unread.move_until(&CONTROLS, &mut parts.text).map(|()| State::BetweenMessages)?,
             State::Arguments(scanner) => {
                 let mut arguments = String::new();
-                let end = unread.move_json(|more| scanner.end_of_object(more), &mut arguments);
+                let end = unread.move_json(|more| scanner.end_of_value(more), &mut arguments);
                 parts.add_arguments(arguments);
                 end.map(|()| State::Ended)?
             }

@@ -1,0 +1,21 @@
+//! A JSON answer that the caller has begun.
+
+use super::matchers::{Reply, Request};
+use super::{Grammar, GrammarError, error};
+
+impl Grammar {
+    /// Goes on after `json`, which is in the prompt.
+    pub(super) fn after(mut self, json: &str) -> Result<Grammar, GrammarError> {
+        if json.is_empty() {
+            return Ok(self);
+        }
+        let Reply::Tokens(tokens) = self.step(|_| Request::Spell(json.into()))? else {
+            return Err(self.stuck("its start has no tokens"));
+        };
+        self.consume(&tokens).map_err(|_| {
+            error("response_format", "no JSON that follows it begins as the assistant's last message does")
+        })?;
+        self.begun = tokens.len();
+        Ok(self)
+    }
+}
