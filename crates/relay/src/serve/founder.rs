@@ -15,6 +15,8 @@ use crate::flags::cache_dir;
 use crate::output::Output;
 use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 
+/// In the user's state, it has a folder for each swarm that was founded without `--data`.
+const FOUNDED_FOLDER: &str = "founded";
 /// The key of a folder's first swarm. Later ones have the model's label in their names.
 const KEY_FILE: &str = "swarm.key";
 /// Holds the label of the model that [`KEY_FILE`] is of, on two lines. Damage would otherwise make it another model's.
@@ -24,7 +26,8 @@ const COPIED_FILE: &str = "keys-copied";
 
 /// What takes the place of `--data` for the founder of a swarm that runs `model`.
 pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
-    let all = relay_disk::state_dir().context("cannot keep the swarm's key; give --data")?.join("founded");
+    let all =
+        relay_disk::state_dir().context("cannot keep the swarm's key; give --data")?.join(FOUNDED_FOLDER);
     let label = Label::of(model);
     copy_from_cache(&all, &label)
         .with_context(|| format!("cannot copy the keys in {} to {}", cache_dir().display(), all.display()))?;
@@ -35,6 +38,13 @@ pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
     relay_disk::create_folder(&folder, Readers::Owner)
         .with_context(|| format!("cannot keep the swarm's key in {}; give --data", folder.display()))?;
     Ok(folder)
+}
+
+/// The memory of the swarm that was founded from the place on the web that `--model` names, if any.
+pub fn memory_by_source(swarm: &Swarm) -> Memory {
+    let all = relay_disk::state_dir().and_then(|state| fs::read_dir(state.join("founded")));
+    let mut memories = all.into_iter().flatten().flatten().map(|folder| Memory::cached(folder.path()));
+    memories.find(|memory| swarm.names_source_of(memory)).unwrap_or_default()
 }
 
 /// Earlier releases kept a founder's files in the cache. Those of the test model's founder were only a key. Others that
@@ -82,9 +92,26 @@ pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
 
 /// The key that [`key`] would find, if it would make none.
 pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
-    let is_first = || owner(folder).is_ok_and(|owner| owner == *model);
+    let is_first = || folder.join(OWNER_FILE).is_file() && owner(folder).is_ok_and(|owner| owner == *model);
     let later = Some(later_file(folder, model)).filter(|file| exists(file));
-    SwarmKey::load(&later.or_else(|| is_first().then(|| folder.join(KEY_FILE)))?).ok()
+    SwarmKey::load(
+        &later.or_else(|| is_first().then(|| folder.join(KEY_FILE))).filter(|file| file.is_file())?,
+    )
+    .ok()
+}
+
+/// Whether this machine founded the swarm of `key`, in `data` or with no `--data`, and has deleted the key since it last ran there.
+pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
+    let founded =
+        relay_disk::state_dir().into_iter().flat_map(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
+    founded.flatten().flatten().map(|entry| entry.path()).chain(data.map(PathBuf::from)).any(|folder| {
+        let memory = Memory::cached(folder.clone());
+        memory.label().filter(|model| memory.had_key(key) && memory.had_own_key(model)).is_some_and(|model| {
+            let is_first =
+                exists(&folder.join(KEY_FILE)) && owner(&folder).ok().is_none_or(|owner| owner == model);
+            !is_first && !exists(&later_file(&folder, &model))
+        })
+    })
 }
 
 fn later_file(folder: &Path, model: &Label) -> PathBuf {
@@ -98,7 +125,7 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
     if !exists(&later) && !exists(&folder.join(OWNER_FILE)) {
         set_owner(folder, model)?;
     }
-    let is_first = !exists(&later) && owner(folder)? == *model;
+    let is_first = !exists(&later) && owns_first_key(folder, model)?;
     let file = if is_first { first } else { later };
     if !exists(&file) {
         let key = SwarmKey::create(&file)?;
@@ -125,20 +152,36 @@ fn owner(folder: &Path) -> anyhow::Result<Label> {
     match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
         [label, again] if label == again && Label::is_well_formed(label) => Ok(Label(label.into())),
         // As earlier releases wrote it.
-        [label] if Label::is_well_formed(label) => {
-            let label = Label(label.into());
-            let _ = folder.join(KEY_FILE).exists().then(|| set_owner(folder, &label));
-            Ok(label)
-        }
-        _ => bail!(BadInput(format!(
-            "{} is damaged, or another program's; restore it, choose another --data, or move it away if there is no \
-             {KEY_FILE} or that is the key of the swarm that was last run there",
-            file.display()
-        ))),
+        [label] if Label::is_well_formed(label) => Ok(Label(label.into())),
+        _ => bail!(damaged(&file)),
     }
 }
 
+/// A note of one line cannot be checked. It is made whole if it names `model`, and refused if it may be the start of its name.
+fn owns_first_key(folder: &Path, model: &Label) -> anyhow::Result<bool> {
+    let (owner, file) = (owner(folder)?, folder.join(OWNER_FILE));
+    if owner != *model && model.0.starts_with(&owner.0) && relay_disk::holds(&file, owner.0.as_bytes()) {
+        bail!(damaged(&file));
+    }
+    if owner == *model && folder.join(KEY_FILE).exists() && !relay_disk::holds(&file, &note(model)) {
+        let _ = set_owner(folder, model);
+    }
+    Ok(owner == *model)
+}
+
+fn damaged(note: &Path) -> BadInput {
+    BadInput(format!(
+        "{} is damaged, or another program's; restore it, choose another --data, or move it away if there is no \
+         {KEY_FILE} or that is the key of the swarm that was last run there",
+        note.display()
+    ))
+}
+
+fn note(model: &Label) -> Vec<u8> {
+    format!("{0}\n{0}\n", model.0).into()
+}
+
 fn set_owner(folder: &Path, model: &Label) -> anyhow::Result<()> {
-    relay_disk::replace(&folder.join(OWNER_FILE), format!("{0}\n{0}\n", model.0).as_bytes(), Readers::Usual)
+    relay_disk::replace(&folder.join(OWNER_FILE), &note(model), Readers::Usual)
         .with_context(|| format!("cannot write to {}; choose another --data", folder.display()))
 }

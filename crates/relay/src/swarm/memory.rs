@@ -100,6 +100,18 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.key_hash == Some(key_hash(key)))
     }
 
+    /// Whether it last ran that model with a key that its own folder kept.
+    pub fn had_own_key(&self, model: &Label) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.is_own_key && pin.label() == *model)
+    }
+
+    /// It is to found a swarm, whichever it had joined.
+    pub fn forget_join(&mut self) {
+        if let Some(pin) = &mut self.pin {
+            (pin.join, pin.answered) = Default::default();
+        }
+    }
+
     /// Whether it ran that model in a swarm that somebody else founded.
     pub fn has_joined(&self, model: &Label) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.label() == *model && !pin.join.is_empty())
@@ -132,6 +144,23 @@ impl Memory {
             bail!(BadInput(changed(spec.without_secrets(), folder)));
         }
         Ok(())
+    }
+
+    /// Whether the pinned model was read from the place on the web that `spec` names.
+    pub fn came_from_web(&self, spec: &ModelSpec) -> bool {
+        spec.is_remote() && self.pin.as_ref().is_some_and(|pin| pin.came_from(spec))
+    }
+
+    /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
+    pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
+        let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
+        Outline::read_at(spec, pin.and_then(|pin| pin.commit.as_deref()))
+    }
+
+    /// The pinned model, if that came from `spec`, whose server has just failed with `error`.
+    pub fn open_despite(&self, error: ModelError, spec: &ModelSpec, weights: &Path) -> anyhow::Result<Model> {
+        let pinned = if self.came_from_web(spec) { self.open_model(weights)? } else { None };
+        Ok(pinned.ok_or(error)?)
     }
 
     /// The error for a swarm that runs `theirs`, which is not the pinned model.
@@ -170,7 +199,7 @@ impl Memory {
         };
         let with_web = || {
             let (web, model) = (pin.web.as_ref()?, fetched()?);
-            Outline::read(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
+            self.outline(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
         };
         Ok(own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched))
     }
@@ -235,6 +264,21 @@ impl Memory {
         Some(self.socket()?.ip()).filter(|&ip| TcpListener::bind((ip, 0)).is_ok())
     }
 
+    /// Whether it last ran in a swarm that it joined by no node.
+    pub fn has_founded(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.join.is_empty())
+    }
+
+    /// The `--listen` that it last ran with.
+    pub fn listen(&self) -> Option<SocketAddr> {
+        self.pin.as_ref()?.listen
+    }
+
+    /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
+    pub fn announce(&self) -> Option<SocketAddr> {
+        self.pin.as_ref().filter(|_| self.has_founded())?.announce
+    }
+
     /// Records the swarm that `flags` have led to.
     pub fn pin(&mut self, flags: &Swarm, node: &NodeOptions) -> anyhow::Result<()> {
         let model = node.model.info();
@@ -244,6 +288,8 @@ impl Memory {
         };
         let named_web = flags.model.clone().filter(|spec| spec.is_remote() && self.is_binding);
         let web = named_web.or_else(|| self.pin_of(model)?.web.clone());
+        let commit = node.model.checkpoint().and_then(Checkpoint::commit).map(String::from);
+        let commit = commit.or_else(|| self.pin_of(model).filter(|pin| pin.web == web)?.commit.clone());
         if let Some(checkpoint) = node.model.checkpoint() {
             self.write(MANIFEST_FILE, checkpoint.manifest_bytes())?;
         }
@@ -253,25 +299,34 @@ impl Memory {
             manifest: model.manifest,
             file,
             web,
+            commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
+            is_own_key: flags.is_own_key && self.is_binding,
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),
+            listen: self.listen(),
+            announce: self.pin.as_ref().and_then(|pin| pin.announce),
         })?;
-        self.remember(&Vec::from_iter(node.named().cloned()));
+        self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
     }
 
-    /// Records where `peer` is dialed, in `--data` or in its seat.
-    pub fn pin_place(&mut self, peer: &Peer) -> anyhow::Result<()> {
+    /// Records where `peer` is dialed, in `--data` or in its seat, and what its owner has chosen.
+    pub fn pin_place(
+        &mut self,
+        peer: &Peer,
+        listen: Option<SocketAddr>,
+        announce: Option<SocketAddr>,
+    ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
         if let Some(file) = &self.socket_file {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.
@@ -283,9 +338,10 @@ impl Memory {
         }
     }
 
-    pub fn remember(&mut self, peers: &[JoinAddress]) {
-        self.acquaintances.update(peers);
-        self.shared.iter_mut().for_each(|cache| cache.remember(peers));
+    /// Another thread waits for the disk, since this one carries sessions.
+    pub async fn remember(&self, peers: Vec<JoinAddress>) {
+        let all = Vec::from_iter([self].into_iter().chain(&self.shared).map(|it| it.acquaintances.clone()));
+        let _ = tokio::task::spawn_blocking(move || all.iter().for_each(|it| it.update(&peers))).await;
     }
 
     /// Records the swarm of a `client` that was started with `node`, and the peers that it has heard of.
@@ -301,7 +357,7 @@ impl Memory {
         // A relayed peer cannot be joined by.
         peers.retain(|peer| peer.0.address.0.parse::<SocketAddr>().is_ok());
         self.pin(flags, node)?;
-        self.remember(&peers);
+        self.remember(peers).await;
         Ok(())
     }
 
@@ -322,7 +378,19 @@ impl Memory {
     }
 
     fn set(&mut self, pin: Pin) -> anyhow::Result<()> {
-        self.write(PIN_FILE, &serde_json::to_vec(&pin)?)?;
+        let is_same_swarm = |old: &Pin| {
+            (old.label(), old.is_private, &old.key_hash) == (pin.label(), pin.is_private, &pin.key_hash)
+        };
+        match self.write(PIN_FILE, &serde_json::to_vec(&pin)?) {
+            // The old file still binds the folder to this swarm, so a full disk need not keep the peer out.
+            Err(error) if error.is::<io::Error>() && self.pin.as_ref().is_some_and(is_same_swarm) => {
+                tracing::warn!(
+                    "{PIN_FILE} in --data stays as it was, with the addresses of an earlier run: {}",
+                    error.root_cause()
+                );
+            }
+            written => written?,
+        }
         self.pin = Some(pin);
         Ok(())
     }

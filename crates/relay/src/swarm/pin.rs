@@ -18,9 +18,15 @@ pub struct Pin {
     pub file: Option<PathBuf>,
     /// Or the files on the web that it named. A URL may hold a password.
     pub web: Option<ModelSpec>,
+    /// At which those were read, if they are on the Hub.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commit: Option<String>,
     pub is_private: bool,
     /// It tells one private swarm of a model from another. Earlier releases wrote none.
     pub key_hash: Option<String>,
+    /// Whether this folder kept that key as a founder's. `join` does not tell, since a founder may come back by a friend's invitation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_own_key: bool,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     pub join: Vec<String>,
     /// The nodes that have answered at those of `join` that name none, the latest first.
@@ -28,6 +34,12 @@ pub struct Pin {
     pub answered: Vec<String>,
     /// Where it was dialed, unless it was reached through a relay.
     pub socket: Option<SocketAddr>,
+    /// `--listen`, which no fallback replaces. Earlier releases wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub listen: Option<SocketAddr>,
+    /// `--announce`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub announce: Option<SocketAddr>,
 }
 
 /// What tells one model from another in the names of files.
