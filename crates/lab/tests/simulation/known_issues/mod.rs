@@ -6,6 +6,7 @@
 
 mod admission;
 mod notices;
+mod seeds;
 mod waits;
 
 use std::ops::Range;
