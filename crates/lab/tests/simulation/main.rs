@@ -18,6 +18,7 @@ mod paths;
 mod placement;
 mod planted_bugs;
 mod prefill;
+mod public_repairs;
 mod reasons;
 mod recovery;
 mod replays;

@@ -1,0 +1,86 @@
+//! Waits of over 10 s that verifying by default still causes among honest peers.
+
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_protocol::{Request, Strategy};
+
+use crate::story::{Story, pause_ms};
+
+const FRONT: [u16; 2] = [0, 4];
+const BACK: [u16; 2] = [4, 8];
+
+struct ByDefault;
+
+impl Tap for ByDefault {
+    fn request(&mut self, request: &mut Request) {
+        request.trusts_sole_holders = true;
+    }
+}
+
+fn story(pins: &[[u16; 2]], settings: &[&str], of_peer: impl Fn(usize) -> String) -> Story {
+    let of_peers = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.{}", of_peer(nth))));
+    let mut all = vec!["expect={ verified = true, capacity_stalls = true }"];
+    all.extend(settings.iter().copied().chain(of_peers.iter().map(String::as_str)));
+    let mut story = Story::unstarted(Strategy::default(), pins, &all).tapped(ByDefault).started();
+    story.run_until_delivered(20);
+    story
+}
+
+/// One answer, whose replay takes a peer 16 s.
+fn dear_to_replay(pins: &[[u16; 2]]) -> Story {
+    let load =
+        ["load.prompt_tokens={ median = 2000, sigma = 0, max = 2000 }", "load.output_tokens=[1800, 1800]"];
+    let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=16384")));
+    let settings = Vec::from_iter(load.into_iter().chain(caches.iter().map(String::as_str)));
+    story(pins, &settings, |_| "position_ms=2".into())
+}
+
+fn longest_pause_ms(story: Story) -> i64 {
+    let sessions = story.judge().0.sessions;
+    sessions.iter().filter(|it| it.tokens.len() > 1).map(|it| pause_ms(&it.tokens)).max().unwrap()
+}
+
+// Known issue: journal/bugs/verifying-one-loss-restarts-both-chains.md
+#[test]
+#[should_panic(expected = "both chains have started again")]
+fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
+    for nth in 0..3 {
+        let mut story = dear_to_replay(&[FRONT, FRONT, FRONT, BACK, BACK, BACK]);
+        story.simulation.run_for(40.0);
+        let holder = story.simulation.director().holders_of(4).nth(nth).unwrap();
+        story.simulation.strike(holder, Fault::Crash);
+        assert!(longest_pause_ms(story) < 10_000, "both chains have started again");
+    }
+}
+
+// Known issue: journal/bugs/verifying-a-sole-holder-hands-nothing-over.md
+#[test]
+#[should_panic(expected = "nothing was handed over")]
+fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
+    let mut story = dear_to_replay(&[FRONT, FRONT, BACK]);
+    (0..3).for_each(|_| story.add_peer(BACK));
+    story.simulation.run_for(40.0);
+    story.strike_server_of(4, Fault::Leave);
+    assert!(longest_pause_ms(story) < 10_000, "nothing was handed over");
+}
+
+// Known issue: journal/bugs/verifying-no-room-for-the-second-chain.md
+#[test]
+#[should_panic(expected = "no room was kept")]
+fn verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one() {
+    let load = [
+        "load.prompt_tokens={ median = 500, sigma = 0, max = 500 }",
+        "load.output_tokens=[500, 500]",
+        "events.0.sessions=8",
+        "events.0.for_s=8",
+        "network.rtt_ms=[[100]]",
+        "peers.0.step_ms=8",
+        "peers.1.step_ms=8",
+        "peers.2.step_ms=8",
+    ];
+    let mut story = story(&[[0, 8]; 3], &load, |nth| format!("cache_positions={}", [8192, 8192, 2048][nth]));
+    story.simulation.run_for(12.0);
+    let large = story.simulation.director().holders_of(0).next().unwrap();
+    story.simulation.strike(large, Fault::Crash);
+    assert!(longest_pause_ms(story) < 10_000, "no room was kept");
+}
