@@ -27,6 +27,20 @@ The price is that a stranger who joins a sole holder and then refuses everything
 A second holder that is too small for a request is treated as a full one. Otherwise a liar would only have to advertise the largest KV cache.
 A client that has joined through a liar, and reaches nobody else, sees whatever swarm the liar shows it. It is told that all blocks are unverified.
 
+## When the second holder is away
+
+The wait of 240 s was a mistake. After a real crash it ended in the same unverified tokens, only later, and it stopped no liar who makes a second key.
+
+| option | pause after a crash | to be left unchecked, one liar must |
+| --- | --- | --- |
+| wait until the advert has expired | 240 s, or for good if the holder gossips but cannot be dialed | silence the other holder towards the whole swarm for 240 s |
+| believe reports that it is down | seconds | send one false report |
+| believe a refused connection | short, but 240 s after a power cut | crash it, or sit on its path |
+| **believe 4 s of the client's own unanswered calls** | 4.6 s, with real processes | flood or crash it for 4 s, be its relay, or wait for an outage |
+
+Without a guard for disputes, a liar won one as soon as the honest holder fell silent. The first holder to answer after the client's own cut must not pass for a survivor either,
+so the census calls the survivor too.
+
 ## How a sole holder is passed
 
 | option | result |

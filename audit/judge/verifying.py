@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from verdict import Verdict
 
-from .limits import ADVERT_S, FOREVER, STALE_S
+from .limits import ADVERT_S, AWAY_S, FOREVER, STALE_S
 from .needs import Json, blocks_in, is_verified, notices, unverified
 from .truth import Truth
 
@@ -54,9 +54,21 @@ def judge_fallback(v: Verdict, truth: Truth, s: Json) -> None:
     """A block stays unverified, so only the time of its first naming counts. An answer that is not streamed does not give that time."""
     for block in unverified(s):
         times = [n["at"] for n in notices(s, "unverified") if block in blocks_in(n["blocks"])][:1] or [s["asked"], s["ended"]]
-        holders = must_count(truth, block, times[0] - STALE_S - truth.late(times[0] - STALE_S, times[0]), times[-1])
+        lo = times[0] - STALE_S - truth.late(times[0] - STALE_S, times[0])
+        holders = {it for it in must_count(truth, block, lo, times[-1]) if not was_away(truth, s["host"], it, block, lo, times[-1])}
         example = f"block {block} at {times[-1]:.1f}".format
         v.hold("86", len(holders) < 2, "a block that has a second holder was served unverified", s, example)
+
+
+def was_away(truth: Truth, host: str, peer: str, block: int, lo: float, hi: float) -> bool:
+    """Whether at some time in between it had not served the block within this machine's reach for AWAY_S."""
+    seen = 0.0
+    for t, after in pairwise([*(t for t in truth.times if t < hi), hi]):
+        if any(p["peer"] == peer for p in truth.view(host, t)[block]):
+            seen = after
+        elif after >= lo and after - seen >= AWAY_S:
+            return True
+    return False
 
 
 def served(truth: Truth, block: int, lo: float, hi: float) -> set[str]:

@@ -13,11 +13,14 @@ false row changes a token. To be sure, every row must be computed twice. That is
 Proofs of computation would avoid the second holder, but cost the prover many times the computation itself.
 A public swarm now [verifies by default](../verify-by-default.md), which leaves the blocks that have no second holder, and sessions that are not verified.
 A stranger can still become a sole holder: by filling a hole, or by serving rightly until placement has moved the other holders elsewhere.
+Since [sessions outlive a second holder's crash](verifying-an-unusable-holder-counts-as-a-witness.md), 4 s of the other holder's silence or reloading are enough too.
+The audit's `public` and `returning` show it.
 
 **Test.** `one_peer_that_computes_wrongly_changes_no_token_of_an_ordinary_session` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.
 The test before it shows that the same peer changes nothing in a verified session.
+`a_liar_that_waits_for_the_other_holder_s_silence_changes_no_token` in `crates/protocol/tests/strangers/survivors.rs` is expected to fail too.
 
 **Cost.** None.
 
 **Known issue.** A peer that computes unverified blocks wrongly changes your tokens. In a public swarm those are by default the blocks that have no second
-holder, and you are told of them. `--verify` refuses such a request instead. Private swarms verify only if asked.
+holder, or whose second holder has been silent or reloading for 4 s, and you are told of them. `--verify` refuses such a request instead. Private swarms verify only if asked.

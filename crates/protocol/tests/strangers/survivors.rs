@@ -1,0 +1,94 @@
+//! Sessions at a public swarm's default, when all of a block's holders but one are away.
+
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::liar::*;
+use crate::sole_holders::*;
+use crate::swarm::*;
+
+fn involves(envelope: &Envelope, peer: NodeId) -> bool {
+    [envelope.from, envelope.to].contains(&peer)
+}
+
+fn after(swarm: &Swarm, seconds: u64) -> Time {
+    swarm.now + Duration::from_secs(seconds)
+}
+
+#[test]
+fn a_session_goes_on_in_time_and_says_so_when_its_second_holder_stays_silent() {
+    for (spans, unverified) in [(&[ALL, ALL][..], ALL), (&[FRONT, FRONT, BACK, BACK], FRONT)] {
+        for (from, silent) in [(0, 10), (0, 11), (5, 10), (5, 11)] {
+            let mut swarm = honest(spans);
+            let due = after(&swarm, 10);
+            let answer = ask_while(&mut swarm, by_default(), &[], |_, results, envelope| {
+                results < from || !involves(envelope, node(silent))
+            });
+            assert!(answer.is_right && swarm.now < due, "{answer:?}");
+            assert!(
+                matches!(&answer.unverified[..], [(at, spans)] if *at >= from && spans[..] == [unverified])
+            );
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_dies_before_it_has_chosen_its_blocks_again_closes_none() {
+    let mut swarm = honest(&[FRONT, BACK]);
+    let config = PeerConfig {
+        node: node_config(LIAR, Vec::new()),
+        address: contact(LIAR).address,
+        holding: Holding::Any(4),
+        cache_positions: CACHE,
+        cost: Cost::default(),
+        stride: 1,
+        started_ms: 1_000_000,
+        has_run_before: true,
+    };
+    let returning = Peer::new(swarm.now, config).advert().clone();
+    assert_eq!((returning.state, returning.span), (PeerState::Returning, Span::EMPTY));
+    swarm.gossip([returning]);
+    let due = after(&swarm, 10);
+    ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, LIAR)).is_right_but_for(&[ALL]);
+    assert!(swarm.now < due);
+}
+
+#[test]
+fn a_liar_wins_no_dispute_by_the_honest_holder_s_silence_nor_the_client_s_next_session() {
+    for first in [Verify::WherePossible, Verify::Always] {
+        let mut swarm = with_liar(&[ALL], ALL);
+        let silent_from = after(&swarm, 3);
+        for verify in [first, Verify::WherePossible] {
+            lacks_a_witness(ask_while(
+                &mut swarm,
+                by_default().verifying(verify),
+                &[FORGES],
+                |swarm, _, it| swarm.now < silent_from || !involves(it, node(10)),
+            ));
+        }
+    }
+}
+
+#[test]
+fn the_first_holder_to_answer_after_the_client_s_own_cut_is_not_left_unchecked() {
+    for (last, cut_s) in [(10, 6), (11, 6), (10, 20), (11, 20)] {
+        let mut heal = None;
+        let answer = ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+            let lag = Duration::from_secs(if involves(envelope, node(last)) { 2 } else { 0 });
+            results < 5 || swarm.now >= *heal.get_or_insert(after(swarm, cut_s)) + lag
+        });
+        answer.is_right_but_for(&[]);
+    }
+}
+
+// Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md
+#[test]
+#[should_panic(expected = "the survivor has changed the answer")]
+fn a_liar_that_waits_for_the_other_holder_s_silence_changes_no_token() {
+    let answer =
+        ask_while(&mut with_liar(&[ALL], ALL), by_default(), &[FORGES], |_, _, it| !involves(it, node(10)));
+    assert_eq!(answer.unverified, [(0, vec![ALL])]);
+    assert!(answer.is_right, "the survivor has changed the answer");
+}
