@@ -43,9 +43,4 @@ impl SoleHolders {
     pub fn verified(&self, blocks: Span) -> Vec<Span> {
         holes(blocks, self.iter().map(|(_, span)| span))
     }
-
-    /// The others.
-    pub fn unverified(&self, blocks: Span) -> Vec<Span> {
-        holes(blocks, self.verified(blocks).into_iter())
-    }
 }

@@ -83,6 +83,48 @@ fn the_first_holder_to_answer_after_the_client_s_own_cut_is_not_left_unchecked()
     }
 }
 
+/// A long answer in which peer 10 is silent for 8 s. [`LIAR`] forges all from the token `lies_from` on.
+fn with_an_outage(swarm: &mut Swarm, request: Request, lies_from: usize) -> Answer {
+    swarm.sampling = Duration::from_millis(50);
+    let (mut back, mut liar) = (None, Liar::new(vec![(FORGES, lies_from, 1.0)], 0));
+    ask_while(swarm, request, &[], |swarm, results, envelope| {
+        if results < 5 || !involves(envelope, node(10)) || swarm.now >= *back.get_or_insert(after(swarm, 8)) {
+            let copy = Envelope { message: envelope.message.clone(), ..*envelope };
+            liar.meddle(results, copy).into_iter().for_each(|it| swarm.deliver(it));
+        }
+        false
+    })
+}
+
+#[test]
+fn a_holder_that_is_back_is_a_witness_again_and_the_survivor_s_later_lies_change_no_token() {
+    for (spans, liars) in [(&[ALL][..], ALL), (&[FRONT, BACK, BACK], FRONT), (&[BACK, FRONT, FRONT], BACK)] {
+        let long = Request { max_tokens: 400, ..by_default() };
+        let answer = with_an_outage(&mut with_liar(spans, liars), long.clone(), usize::MAX);
+        assert!(
+            answer.is_right && matches!(&answer.unverified[..], [(_, told)] if told[..] == [liars]),
+            "{answer:?}"
+        );
+        let [route, witness] = answer.chains.last_chunk().unwrap();
+        assert!(route.iter().all(|hop| witness.iter().all(|other| other.0 != hop.0)), "{:?}", answer.chains);
+
+        let answer = with_an_outage(&mut with_liar(spans, liars), long.clone(), 300);
+        let (end, tokens) = answer.results.split_last().unwrap();
+        assert!(matches!(end, SessionEvent::Failed(_)), "{end:?}");
+        assert!(tokens.len() >= 300 && Vec::from(right_results(&long)).starts_with(tokens));
+    }
+}
+
+#[test]
+fn an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back() {
+    for prompt in [480, 600] {
+        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+        let answer =
+            with_an_outage(&mut swarm, request(prompt, 200).verifying(Verify::WherePossible), usize::MAX);
+        assert!(answer.is_right, "{:?}", answer.results.last());
+    }
+}
+
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md
 #[test]
 #[should_panic(expected = "the survivor has changed the answer")]

@@ -56,6 +56,10 @@ impl Flow {
         &self.outputs
     }
 
+    pub fn set_outputs(&mut self, outputs: ActivationLog) {
+        self.outputs = outputs;
+    }
+
     pub fn ring(&self) -> &Ring {
         &self.ring
     }

@@ -69,7 +69,9 @@ impl Session {
         let error = match reason {
             WaitReason::Slow(_) | WaitReason::Hole(_) => None,
             WaitReason::Refused { .. } | WaitReason::Repair(..) => {
-                self.too_large(shared, self.stream.length()).or_else(taps)
+                // With a witness again, no holder would have to cache it twice.
+                let is_final = !self.verifier.may_regain_witness(shared);
+                self.too_large(shared, self.stream.length()).filter(|_| is_final).or_else(taps)
             }
         };
         self.limit.outgrown_since = error.is_some().then(|| self.limit.outgrown_since.unwrap_or(now));

@@ -23,6 +23,7 @@ use self::drafting::Drafting;
 use self::limit::Limit;
 use self::notices::Notices;
 use self::standstill::Standstill;
+pub(super) use self::stream::window;
 use self::stream::{Phase, Stream};
 use super::prefix_cache::Prefix;
 use super::progress::token_ids;
@@ -277,7 +278,7 @@ impl Session {
             && !shared.is_busy(now)
             && !shared.rations_downlink(chains);
         let price_ms = if is_free { self.verifier.draft_price_ms(self.stream.length()) } else { None };
-        let window = stream::window(&shared.config, chains);
+        let window = window(&shared.config, chains);
         drafting.advance(shared, &mut self.stream, price_ms, window);
     }
 

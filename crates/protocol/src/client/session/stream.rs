@@ -232,7 +232,7 @@ pub(super) fn opening_time(shared: &Shared) -> Duration {
     OPENING_ROUND_TRIPS * shared.far_round_trip
 }
 
-pub(super) fn window(config: &NodeConfig, chains: u32) -> u32 {
+pub(in crate::client) fn window(config: &NodeConfig, chains: u32) -> u32 {
     let by_link = to_ms(LONGEST_ROW_BURST) / transfer_ms(config.position_bytes, config.link.down_mbit);
     (by_link as u32).clamp(1, if chains > 1 { VERIFIED_WINDOW } else { WINDOW })
 }

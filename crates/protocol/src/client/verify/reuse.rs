@@ -47,6 +47,7 @@ impl Verifier {
         shared: &mut Shared,
         retain: impl Fn(&Replica) -> bool,
     ) -> Vec<(usize, Retained)> {
+        self.dismiss_recruit(now, shared);
         let is_sound = self.is_worth_continuing();
         let mut retained = Vec::new();
         for (index, pipeline) in self.pipelines().enumerate() {
@@ -56,12 +57,18 @@ impl Verifier {
         retained
     }
 
-    /// Whether a lone pipeline has never been in doubt, or two are not in dispute now.
+    /// Whether a lone pipeline has never been in doubt, or two are not in dispute now. A follow-up would not be told of blocks
+    /// that were unverified only for a while.
     fn is_worth_continuing(&self) -> bool {
         if self.quorum == 1 {
             return self.known_answers.is_none();
         }
         self.sides.len() == self.quorum
+            && self
+                .told_unverified
+                .iter()
+                .flat_map(|it| it.blocks())
+                .all(|block| self.sole.of(block).is_some())
             && self.dispute_ends.is_none()
             && self.sides.iter().all(|side| !side.is_on_trial && side.peers.len() <= MOST_INHERITED_PEERS)
     }
