@@ -54,9 +54,10 @@ impl Doubts {
         (self.in_every_dispute, self.unsettled) = (None, 0);
     }
 
-    /// Whether the disputes since the last token are more than any one peer could have brought about.
-    pub fn are_beyond_one_liar(&self) -> bool {
-        self.in_every_dispute.as_ref().is_some_and(Vec::is_empty)
+    /// Whether the disputes since the last token are more than any one peer could have brought about, other than one that `was_unchecked`.
+    /// If that one is the liar, the delivered tokens are worth no more.
+    pub fn are_beyond_one_liar_but(&self, was_unchecked: impl Fn(NodeId) -> bool) -> bool {
+        self.in_every_dispute.as_ref().is_some_and(|peers| peers.iter().copied().all(was_unchecked))
     }
 
     pub fn bar(&mut self, now: Time, peers: &[NodeId]) {
@@ -146,9 +147,9 @@ mod tests {
 
     #[test]
     fn disputes_that_share_a_peer_may_all_be_its_doing() {
-        assert!(!after(&[]).are_beyond_one_liar());
-        assert!(!after(&[&[1, 2], &[2, 3]]).are_beyond_one_liar());
-        assert!(after(&[&[1, 2], &[2, 3], &[1, 3]]).are_beyond_one_liar());
+        assert!(!after(&[]).are_beyond_one_liar_but(|_| false));
+        assert!(!after(&[&[1, 2], &[2, 3]]).are_beyond_one_liar_but(|_| false));
+        assert!(after(&[&[1, 2], &[2, 3], &[1, 3]]).are_beyond_one_liar_but(|_| false));
     }
 
     #[test]
