@@ -117,11 +117,12 @@ fn a_holder_that_is_back_is_a_witness_again_and_the_survivor_s_later_lies_change
 
 #[test]
 fn an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back() {
-    for prompt in [480, 600] {
-        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+    for (prompt, falls_back) in [(480, true), (560, false)] {
+        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 768), (BACK, 768)]);
         let answer =
             with_an_outage(&mut swarm, request(prompt, 200).verifying(Verify::WherePossible), usize::MAX);
         assert!(answer.is_right, "{:?}", answer.results.last());
+        assert_eq!(!answer.unverified.is_empty(), falls_back);
     }
 }
 

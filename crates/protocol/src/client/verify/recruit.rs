@@ -92,7 +92,11 @@ impl Verifier {
             && self.dispute_ends.is_none()
             && self.unsure_since.is_none();
         let Some(mut state) = self.recruiting.take_if(|_| is_calm) else { return };
-        if let Some(recruit) = state.recruit.take_if(|it| it.is_ready(progress)) {
+        // The room that it lacks may be taken by the very side that the recruit would replace.
+        let is_cramped = self.quorum > 1
+            && now - progress.waiting_since >= NOTICE_AFTER
+            && self.sides.iter().any(|side| side.pipeline.lacks_room());
+        if let Some(recruit) = state.recruit.take_if(|it| is_cramped || it.is_ready(progress)) {
             self.enlist(now, shared, progress, recruit);
             state.next_look = now + RECRUIT_PATIENCE * state.tries;
         } else if now >= state.next_look {

@@ -1,0 +1,15 @@
+# Restarting one of two holders stalls a long answer until it fails
+
+**Status:** fixed
+
+**Found by** an independent test of swarms at their defaults.
+
+**How it showed.** An answer filled over half of a KV cache. One of a block's two holders got SIGTERM, and was back after 12 s. The answer waited under `capacity` for 600 s, and kept newcomers out meanwhile.
+
+**Cause.** The session fell back on the holder that stayed, which would have had to cache it twice, and then asked no other.
+
+**Fix.** A session under way does not fall back on a holder that cannot cache it twice. One that outgrows it later waits for the second holder, and takes that back at once.
+
+**Test.** `an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back` in `crates/protocol/tests/strangers/survivors.rs`.
+
+**Cost.** Such an answer waits for as long as the block has one holder.
