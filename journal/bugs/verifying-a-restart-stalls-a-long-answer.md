@@ -12,4 +12,4 @@
 
 **Test.** `an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back` in `crates/protocol/tests/strangers/survivors.rs`.
 
-**Cost.** Such an answer waits for as long as the block has one holder.
+**Cost.** Such an answer waits while the second holder is away. If that has left, and has not said within 8 s of the stall that it returns, the answer ends with an error.
