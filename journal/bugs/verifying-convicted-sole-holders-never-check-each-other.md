@@ -5,6 +5,7 @@
 **Found by** the fuzzer, with `--liars --where-possible`.
 
 **How it showed.** A session had caught its sole holder and that block's other holder computing wrongly. Both recovered, and it stayed under `capacity`.
+That was seed 239. Seed 630364 with `--drafts --patient` had a like history, until the fuzzer's first sessions followed the default too.
 
 **Cause.** A sole holder is never pardoned, since nobody checks it, and the block stayed reserved for it although a second holder served.
 

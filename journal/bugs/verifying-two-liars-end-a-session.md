@@ -3,7 +3,7 @@
 **Status:** open (strangers)
 
 **How it showed.** The fuzzer: seed 630549 with `--drafts --liars --where-possible --patient`. A session failed after one token, which was right, with the error
-that its tokens are not to be trusted.
+that its tokens are not to be trusted. That seed has another history now. Seed 50294, with `--real-transport` for `--patient`, shows it in an answer that began on a survivor, and took two liars in turn as its witness.
 
 **Cause.** Inferred from the history. Both holders of the verified blocks lied for 8 s, beside a sole holder. New chains kept contradicting the delivered token,
 which the client blames on the sole holder.

@@ -7,7 +7,7 @@ fn real() -> Options {
 }
 
 fn public() -> Options {
-    Options { drafts: true, liars: true, where_possible: true, patient: true, ..Options::default() }
+    Options { drafts: true, liars: true, where_possible: true, real_transport: true, ..Options::default() }
 }
 
 fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
@@ -21,28 +21,21 @@ fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
 #[test]
 #[should_panic(expected = "shows Failed")]
 fn a_session_outlasts_a_spell_in_which_both_its_chains_lie() {
-    never_show(Symptom::Failed, &[(630549, public())]);
-}
-
-// Known issue: journal/bugs/verifying-a-session-is-stuck-after-all-its-holders-lied.md
-#[test]
-#[should_panic(expected = "shows Stuck")]
-fn a_session_goes_on_once_the_liars_that_it_depends_on_are_honest_again() {
-    never_show(Symptom::Stuck, &[(630364, public())]);
+    never_show(Symptom::Failed, &[(50294, public())]);
 }
 
 // Known issue: journal/bugs/admission-a-first-token-after-minutes.md
 #[test]
 #[should_panic(expected = "shows NotExplicit")]
 fn a_newcomer_in_a_storm_is_served_or_refused_in_time() {
-    never_show(Symptom::NotExplicit, &[(610149, Options::default()), (630433, public())]);
+    never_show(Symptom::NotExplicit, &[(610149, Options::default())]);
 }
 
 // Known issue: journal/bugs/admission-a-newcomer-passes-a-starving-session-in-a-storm.md
 #[test]
 #[should_panic(expected = "shows Overtaken")]
 fn no_newcomer_passes_a_starving_session_in_a_storm() {
-    never_show(Symptom::Overtaken, &[(620443, real()), (621401, real()), (630029, public())]);
+    never_show(Symptom::Overtaken, &[(620443, real()), (621401, real())]);
 }
 
 // Known issue: journal/bugs/notices-a-hole-goes-unnamed-in-a-cut.md
