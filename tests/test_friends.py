@@ -36,6 +36,7 @@ def three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_kil
     founder = world.type(ada, f"serve --invite --model {actor_folder} --name Ada --span 4 --step-ms 100")
     invitation = founder.latest("invitation")["invitation"]
     until(lambda: re.search(r"4 of 8 blocks have no holder: [\d.]+ MB more", founder.said()))
+    founder.latest("missing")
     assert founder.events("missing")[0]["unheld"] - founder.events("missing")[0]["loading"] == 4
     assert len(invitation) < 100 and "secret" in founder.said() and "shut somebody out" in founder.said()
 
