@@ -7,7 +7,7 @@ use crate::error::ApiError;
 
 const ARGUMENT: &str = "input";
 
-/// The function that stands for a `tool`. Its grammar is shown to the model, and not enforced.
+/// The function that stands for a `tool`. Its grammar is shown to the model, and enforced if it is a regular expression.
 pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
     let format = &tool["format"];
     let grammar = format.get("grammar").unwrap_or(format);
@@ -23,12 +23,24 @@ pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
             return Err(ApiError::bad_field("tools", advice));
         }
     };
-    let text =
+    let mut text =
         json!({"type": "string", "description": format!("The tool's whole input, as plain text.{rule}")});
+    if let Some(regex) = grammar["definition"].as_str().filter(|_| grammar["syntax"] == "regex") {
+        text["pattern"] = as_pattern(regex).into();
+    }
     let parameters = json!({"type": "object", "properties": {ARGUMENT: text}, "required": [ARGUMENT]});
     Ok(
         json!({"type": "function", "name": tool["name"], "description": tool["description"], "parameters": parameters}),
     )
+}
+
+/// A schema's pattern for the texts that a regex in Rust's syntax matches whole. There `\w` and `\d` reach beyond ASCII.
+fn as_pattern(regex: &str) -> String {
+    let classes =
+        [(r"\w", r"[\pL\pM\p{Nd}_]"), (r"\W", r"[^\pL\pM\p{Nd}_]"), (r"\d", r"\p{Nd}"), (r"\D", r"\P{Nd}")];
+    let widened =
+        |part: &str| classes.iter().fold(part.to_owned(), |part, (short, long)| part.replace(short, long));
+    format!("^(?:{})$", Vec::from_iter(regex.split(r"\\").map(widened)).join(r"\\"))
 }
 
 /// The arguments of a call whose text is `input`.

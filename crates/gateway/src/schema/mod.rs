@@ -33,6 +33,8 @@ const GROWTH_PER_KEPT_BYTE: usize = 4;
 #[derive(Default)]
 pub struct Schemas {
     pub answer: Option<Value>,
+    /// What the caller has written of that answer.
+    pub begun_json: String,
     pub strict_tools: Vec<Tool>,
     /// An estimate of the memory that each copy of their grammar takes.
     pub grammar_bytes: usize,
@@ -70,6 +72,7 @@ impl SchemaChecker {
         }
         Ok(Schemas {
             answer,
+            begun_json: format.begun_json.clone(),
             grammar_bytes,
             strict_tools: callable.filter(|tool| tool.strict).cloned().collect(),
         })

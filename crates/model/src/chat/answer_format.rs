@@ -1,10 +1,15 @@
 //! The markup of one answer. A grammar holds the model to it, and a reader takes it apart.
 
-use super::parameter::{Parameter, ValueKind};
+use super::parameter::Parameters;
 use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, harmony};
 use crate::{Model, Tool};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::sync::Arc;
+
+/// How many brackets of a begun answer are tried as the start of its JSON. Each try may read to the end.
+const MOST_STARTS: usize = 16;
 
 /// How the answer to one prompt is written. The default is plain text, as after a prompt that is no conversation.
 ///
@@ -19,9 +24,15 @@ pub struct AnswerFormat {
     /// `None` if the answer calls nothing, or if its calls are harmony's messages.
     pub(crate) calls: Option<CallFormat>,
     pub(super) may_call: bool,
+    pub(super) may_call_again: bool,
+    /// What `calls` would have been, if no tool may be called.
+    pub(crate) forbidden_calls: Option<CallFormat>,
+    /// The start of a JSON answer, if the caller has written it.
+    #[serde(skip)]
+    pub begun_json: String,
     /// Neither a schema nor a forced call binds what follows the thoughts.
     pub(crate) has_free_text: bool,
-    /// Only if arguments are written in tags, whose values take their types from these schemas.
+    /// Those that may be called.
     #[serde(skip)]
     tools: Arc<[Tool]>,
 }
@@ -44,20 +55,21 @@ impl AnswerFormat {
         calls: Option<CallFormat>,
     ) -> AnswerFormat {
         let may_call = chat.callable_tools().next().is_some();
-        let calls = calls.filter(|_| may_call);
-        let has_tags = calls.as_ref().is_some_and(|calls| calls.tags.is_some());
+        let (calls, forbidden_calls) = if may_call { (calls, None) } else { (None, calls) };
+        let continues_json =
+            chat.continue_final_message && chat.response_format != ResponseFormat::Text && !chat.must_call();
+        let begun = chat.messages.last().filter(|_| continues_json).and_then(|last| thoughts.split(last).1);
         AnswerFormat {
             prompt_lacks_names: false,
             thoughts,
             start,
             calls,
             may_call,
+            may_call_again: chat.parallel_tool_calls,
+            forbidden_calls,
+            begun_json: begun.map_or("", json_at_end).into(),
             has_free_text: chat.response_format == ResponseFormat::Text && !chat.must_call(),
-            tools: if has_tags {
-                chat.tools.iter().chain(&chat.loaded_tools).cloned().collect()
-            } else {
-                Arc::default()
-            },
+            tools: chat.callable_tools().cloned().collect(),
         }
     }
 
@@ -77,9 +89,27 @@ impl AnswerFormat {
         marks_thoughts || self.calls.as_ref().is_some_and(|calls| calls.mentions(spelling))
     }
 
-    pub(super) fn value_kind(&self, tool: &str, parameter: &str) -> ValueKind {
-        let tool = self.tools.iter().find(|it| it.name == tool);
-        tool.and_then(|tool| Parameter::named(parameter, &tool.parameters))
-            .map_or(ValueKind::Any, |it| it.kind())
+    /// With what a call may begin although the thoughts are still open.
+    pub(crate) fn openings_in_thoughts(&self) -> Vec<String> {
+        self.calls.iter().filter(|calls| calls.marker().is_some()).flat_map(CallFormat::openings).collect()
     }
+
+    pub(super) fn tool_names(&self) -> impl Iterator<Item = &str> {
+        self.tools.iter().map(|tool| tool.name.as_str())
+    }
+
+    pub(super) fn parameters(&self, tool: &str) -> Parameters<'_> {
+        Parameters(self.tools.iter().find(|it| it.name == tool).map_or(&Value::Null, |tool| &tool.parameters))
+    }
+}
+
+/// The JSON, whole or not, with which a `begun` answer ends. Words or a fence may come before an object or a list.
+fn json_at_end(begun: &str) -> &str {
+    let starts = [0].into_iter().chain(begun.match_indices(['{', '[']).map(|(at, _)| at).take(MOST_STARTS));
+    let may_go_on = |json: &str| serde_json::from_str::<IgnoredAny>(json).err().is_none_or(|it| it.is_eof());
+    // A number that is cut after its sign or its point counts as malformed.
+    starts
+        .map(|at| &begun[at..])
+        .find(|json| may_go_on(json) || may_go_on(&format!("{json}0")))
+        .unwrap_or_default()
 }

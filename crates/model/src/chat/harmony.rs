@@ -25,8 +25,14 @@ pub const ANSWERS: [&str; 2] =
 /// A call's header has this and the function's name, before or after one of these channels, and then one of these ends.
 pub const RECIPIENT: &str = " to=functions.";
 pub const CALL_CHANNELS: [&str; 2] = ["<|channel|>commentary", "<|channel|>analysis"];
-pub const CALL_HEADER_ENDS: [&str; 4] =
-    [" <|constrain|>json<|message|>", "<|constrain|>json<|message|>", " json<|message|>", MESSAGE];
+pub const CALL_HEADER_ENDS: [&str; 6] = [
+    " <|constrain|>json<|message|>",
+    "<|constrain|>json<|message|>",
+    " <|constrain|> json<|message|>",
+    " json<|message|>",
+    " code<|message|>",
+    MESSAGE,
+];
 
 /// The template refuses a call that has both thoughts and a preamble, and writes either one as thoughts. So the thoughts go on
 /// with the markup of a preamble.
@@ -55,6 +61,7 @@ pub(super) fn call_format() -> CallFormat {
         close: String::new(),
         support,
         own_marker: None,
+        is_pythonic: false,
     }
 }
 

@@ -1,6 +1,6 @@
 //! A message's tools. One that is *deferred* is hidden from the model until a block of the conversation refers to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use relay_model::{Chat, Tool, ToolChoice};
 use serde::Deserialize;
@@ -14,6 +14,8 @@ pub struct Tools {
     listed: Vec<Tool>,
     deferred: BTreeMap<String, Tool>,
     loaded: LoadedTools,
+    /// The names of listed ones that may be called no more.
+    removed: BTreeSet<String>,
 }
 
 #[derive(Deserialize)]
@@ -53,10 +55,18 @@ impl Tools {
     /// Gives the text that tells the model. It has a definition only once, so that a short request cannot make a long prompt.
     pub fn add(&mut self, change: Change) -> Result<String, ApiError> {
         Ok(match change {
-            Change::ToolDefinition { definition } => self.loaded.load(definition.into_tool()?),
+            Change::ToolDefinition { definition } => {
+                self.removed.insert(definition.name.clone());
+                self.loaded.load(definition.into_tool()?)
+            }
             Change::ToolReference { name } => match self.deferred.remove(&name) {
                 Some(tool) => self.loaded.load(tool),
-                None => self.loaded.load_again(&name),
+                None => {
+                    if !self.loaded.has(&name) {
+                        self.removed.remove(&name);
+                    }
+                    self.loaded.load_again(&name)
+                }
             },
         })
     }
@@ -65,6 +75,7 @@ impl Tools {
     pub fn remove(&mut self, change: Change) -> String {
         let (Change::ToolReference { name } | Change::ToolDefinition { definition: ToolSpec { name, .. } }) =
             change;
+        self.removed.insert(name.clone());
         self.loaded.unload(&name)
     }
 
@@ -72,6 +83,7 @@ impl Tools {
         if let ToolChoice::Named(name) = &chat.tool_choice {
             self.listed.extend(self.deferred.remove(name));
         }
+        chat.removed_tools = self.removed;
         (chat.tools, chat.loaded_tools) = (self.listed, self.loaded.callable());
     }
 }

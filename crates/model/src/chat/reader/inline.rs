@@ -1,8 +1,8 @@
 //! Reads an answer that is thoughts in tags, then text, then calls. Any of them may be missing.
 
 use super::calls::CallReader;
-use super::{Parts, Unread};
-use crate::chat::{AnswerFormat, Start, ThoughtFormat};
+use super::{CallPiece, Parts, Unread, unbound};
+use crate::chat::{AnswerFormat, CallFormat, Start, ThoughtFormat};
 
 #[derive(Clone, Debug)]
 pub enum InlineReader {
@@ -12,6 +12,8 @@ pub enum InlineReader {
     Thoughts,
     /// In those that follow the closing tag.
     BeforeText,
+    /// All the text so far may be calls in Python's syntax.
+    FirstText,
     /// A call may yet begin.
     Text,
     /// No call can begin any more.
@@ -20,12 +22,13 @@ pub enum InlineReader {
 }
 
 impl InlineReader {
-    pub fn new(start: Start) -> InlineReader {
-        match start {
+    pub fn new(format: &AnswerFormat) -> InlineReader {
+        match format.start {
+            _ if !format.begun_json.is_empty() => InlineReader::OnlyText,
             Start::BeforeThoughts => InlineReader::BeforeThoughts,
             Start::InThoughts => InlineReader::OpeningThoughts,
             Start::AfterThoughts => InlineReader::BeforeText,
-            Start::InAnswer => InlineReader::Text,
+            Start::InAnswer => InlineReader::FirstText,
         }
     }
 
@@ -43,11 +46,11 @@ impl InlineReader {
             }
             (Self::OpeningThoughts, _) => unread.skip_line_breaks().map(|()| Self::Thoughts)?,
             (Self::Thoughts, ThoughtFormat::Tags(tags)) => {
-                unread.move_until_blank_and(&[tags.close()], &mut parts.thoughts)?;
-                unread.skip(&[tags.close()]).map(|_| Self::BeforeText)?
+                Self::after_thoughts(format, tags.close(), unread, &mut parts.thoughts)?
             }
-            (Self::BeforeText, _) => unread.skip_line_breaks().map(|()| Self::Text)?,
-            (Self::Text, _) => Self::after_text(format, unread, &mut parts.text)?,
+            (Self::BeforeText, _) => unread.skip_line_breaks().map(|()| Self::FirstText)?,
+            (Self::FirstText, _) => (!may_be_python(format, unread)).then_some(Self::Text)?,
+            (Self::Text, _) => Self::after_text(format, unread, parts)?,
             (Self::Calls(calls), _) => return calls.step(format, unread, parts),
             _ => {
                 parts.text += &unread.take_all();
@@ -57,24 +60,69 @@ impl InlineReader {
         Some(())
     }
 
-    /// Gives out what was still held back when the answer ended.
-    pub fn finish(&self, rest: &str, parts: &mut Parts) {
-        match self {
-            Self::Thoughts => parts.thoughts += rest,
-            Self::Calls(_) => {}
-            _ => parts.text += rest,
-        }
+    /// What was still held back when the answer ended. `is_whole` says that the model ended it.
+    pub fn finish(&self, format: &AnswerFormat, rest: String, is_whole: bool) -> Parts {
+        let calls = match self {
+            Self::Thoughts if is_whole => unbound::after_thoughts(&rest, format),
+            Self::FirstText if is_whole => unbound::in_python(&rest, format),
+            _ => None,
+        };
+        calls.unwrap_or_else(|| match self {
+            Self::Thoughts => Parts { thoughts: rest, ..Parts::default() },
+            Self::Calls(_) => Parts::default(),
+            _ => Parts { text: rest, ..Parts::default() },
+        })
     }
 
-    fn after_text(format: &AnswerFormat, unread: &mut Unread, text: &mut String) -> Option<InlineReader> {
+    fn after_thoughts(
+        format: &AnswerFormat,
+        close: &str,
+        unread: &mut Unread,
+        thoughts: &mut String,
+    ) -> Option<InlineReader> {
+        let openings = format.openings_in_thoughts();
+        let ends = Vec::from_iter([close].into_iter().chain(openings.iter().map(String::as_str)));
+        // Where the turn may end in its thoughts, a call among them is held back: it may be only a draft.
+        if format.has_free_text && !unread.has_any(&[close]) {
+            unread.move_short_of(&ends, thoughts);
+            return None;
+        }
+        unread.move_until_blank_and(if format.has_free_text { &ends[..1] } else { &ends }, thoughts)?;
+        Some(unread.skip(&[close]).map_or(Self::Calls(CallReader::default()), |_| Self::BeforeText))
+    }
+
+    fn after_text(format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<InlineReader> {
         let Some(calls) = &format.calls else { return Some(Self::OnlyText) };
         let is_call = match calls.marker() {
             Some(_) if format.has_free_text => {
-                unread.move_until_blank_and(&calls.markers(), text).map(|()| true)?
+                unread.move_until_blank_and(&calls.markers(), &mut parts.text).map(|()| true)?
             }
             Some(_) => unread.is_at(&calls.markers())?,
-            None => unread.is_at(&calls.openings())?,
+            None => return Self::after_bare_head(format, calls, unread, parts),
         };
         Some(if is_call { Self::Calls(CallReader::default()) } else { Self::OnlyText })
     }
+
+    fn after_bare_head(
+        format: &AnswerFormat,
+        calls: &CallFormat,
+        unread: &mut Unread,
+        parts: &mut Parts,
+    ) -> Option<InlineReader> {
+        unread.is_at(&Vec::from_iter(format.tool_names().flat_map(|name| calls.bare_heads(name))))?;
+        let Some(name) = format.tool_names().find(|name| unread.skip(&calls.bare_heads(name)).is_some())
+        else {
+            return Some(Self::OnlyText);
+        };
+        parts.calls.push(CallPiece::Begin(name.into()));
+        Some(Self::Calls(CallReader::after_head()))
+    }
+}
+
+fn may_be_python(format: &AnswerFormat, unread: &Unread) -> bool {
+    let heads =
+        || Vec::from_iter(format.tool_names().flat_map(|name| [format!("[{name}("), format!("{name}(")]));
+    format.calls.as_ref().is_some_and(|calls| {
+        calls.is_pythonic && unread.is_at(&heads()) != Some(false) && !unread.has_any(&calls.markers())
+    })
 }

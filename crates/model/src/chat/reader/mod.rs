@@ -3,11 +3,14 @@
 //! An answer that may have calls was sampled under a [`Grammar`](crate::Grammar), so a call that has begun is well
 //! formed, and only calls follow it. Any other answer may be anything. Nothing that was given out is ever taken back.
 
+mod arguments;
 mod calls;
 mod harmony;
 mod inline;
 mod json;
 mod parts;
+mod pythonic;
+mod unbound;
 mod unread;
 
 use super::{AnswerFormat, ThoughtFormat};
@@ -24,6 +27,8 @@ pub struct AnswerReader {
     utf8: Utf8Stream,
     unread: Unread,
     markup: Markup,
+    /// The latest token ends a turn.
+    has_ended: bool,
 }
 
 #[derive(Clone)]
@@ -37,13 +42,20 @@ impl AnswerReader {
     pub fn new(format: AnswerFormat) -> AnswerReader {
         let markup = match format.thoughts {
             ThoughtFormat::Harmony => Markup::Harmony(HarmonyReader::new(&format)),
-            _ => Markup::Inline(InlineReader::new(format.start)),
+            _ => Markup::Inline(InlineReader::new(&format)),
         };
-        AnswerReader { format, utf8: Utf8Stream::default(), unread: Unread::default(), markup }
+        AnswerReader {
+            format,
+            utf8: Utf8Stream::default(),
+            unread: Unread::default(),
+            markup,
+            has_ended: false,
+        }
     }
 
     /// Takes the answer's next token, and gives what is now sure.
     pub fn push(&mut self, model: &Model, token: u32) -> Parts {
+        self.has_ended = model.info().end_tokens.contains(&token);
         let spell = if self.is_markup(model, token) { Model::token_spelling } else { Model::token_bytes };
         let text = self.utf8.push(&spell(model, token));
         self.read(&text)
@@ -74,7 +86,7 @@ impl AnswerReader {
         let rest = self.utf8.finish();
         let (mut parts, rest) = (self.read(&rest), self.unread.take_all());
         match &self.markup {
-            Markup::Inline(reader) => reader.finish(&rest, &mut parts),
+            Markup::Inline(reader) => parts.append(reader.finish(&self.format, rest, self.has_ended)),
             Markup::Harmony(reader) => reader.finish(&rest, &mut parts),
         }
         parts
@@ -93,6 +105,7 @@ impl AnswerReader {
     pub(crate) fn read_in_chunks(mut self, text: &str, size: usize) -> Parts {
         let (mut whole, letters) = (Parts::default(), Vec::from_iter(text.chars()));
         letters.chunks(size).for_each(|chunk| whole.append(self.read(&String::from_iter(chunk))));
+        self.has_ended = true;
         whole.append(self.finish());
         whole
     }
