@@ -2,13 +2,18 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 33
+## Open: 53
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
+- [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
+- [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
+- [An answer that stands still loses its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
+- [Follow-ups take the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
+- [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
@@ -24,21 +29,36 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
+- [With no relay left, a long cut ends a link for good](net-a-cut-ends-a-link-for-good.md)
+- [A peer that joins at `localhost` tells other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)
+- [A member whose port was taken is lost to a friend who was away](net-a-taken-port-hides-a-friend.md)
+- [Delay passes for a thin uplink, and long prompts suffer from a wrong estimate](net-delay-passes-for-a-thin-uplink.md)
+- [A hole that a cut makes is not always called `no_holder` in time](notices-a-hole-goes-unnamed-in-a-cut.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
 - [P9h5. A cut between peers that are 800 ms apart is called `capacity`](p9h5-a-cut-between-the-most-distant-peers.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
+- [A hole stays open beside a pinned peer, although the free peers could close it](placement-a-hole-stays-beside-a-pinned-peer.md)
+- [Without gossip, a block can keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
+- [Without gossip, idle nodes miss a crash for four minutes](placement-without-gossip-a-crash-is-missed.md)
 - [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
+- [A follow-up in a calm swarm may reuse no KV cache](reuse-a-follow-up-leaves-its-cache.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [A dispute that nobody can decide is replayed until the stall time-out](verifying-a-dispute-has-no-end.md)
+- [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
+- [With unequal holders, no room is kept for the second chain](verifying-no-room-for-the-second-chain.md)
+- [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
+- [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 400
+## Fixed: 450
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -118,14 +138,17 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
 - [`relay chat` dropped typed lines, and one stray byte ended it](commands-chat-drops-typed-lines.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
+- [Closing a peer's terminal was a crash](commands-closed-terminal-is-a-crash.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
 - [`--data` replaced another program's `swarm.json` or `manifest` if an `identity.key` lay beside it](commands-foreign-files-beside-an-identity.md)
 - [`--data .` replaced another program's `swarm.key.model`, and added to its `identity.key`](commands-foreign-files-in-data.md)
+- [A founder who had once joined by a friend's invitation could not make a new key](commands-founder-cannot-make-a-new-key.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
 - [A member was told that no node answers if the founder went just after she had greeted him](commands-founder-goes-after-her-greeting.md)
 - [A founder who had once come back by a friend's invitation was refused her own key](commands-founder-locked-out-after-joining.md)
 - [A founder behind a router was never told that her swarm could answer](commands-founder-never-told-complete.md)
+- [`--help` showed a password, and three other faults of upkeep](commands-four-faults-of-upkeep.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [`--json` lost the text that was held back at an answer's end](commands-json-loses-held-text.md)
@@ -135,8 +158,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A note that was cut to another model's label gave a founder another key](commands-note-of-a-key-cut-to-another-label.md)
 - [One wrong bit in `swarm.key.model` could still give a founder another key](commands-note-of-a-key-joined-or-cut.md)
 - [Any two equal lines in `swarm.key.model` gave a founder another key](commands-note-of-two-equal-lines.md)
+- [With the old invitation in `RELAY_JOIN`, a founder who had deleted her key shut nobody out](commands-old-invitation-shuts-nobody-out.md)
 - [A former founder who had joined another's swarm was given her old swarm's invitation](commands-old-key-for-another-s-swarm.md)
 - [A client of a public swarm failed if the node that it joined by went just after its greeting](commands-public-founder-goes-after-her-greeting.md)
+- [A power cut or a full disk emptied the files of remembered peers](commands-remembered-peers-are-lost.md)
 - [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
@@ -154,6 +179,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
+- [`relay export` wrote into a folder that held another model](export-writes-beside-another-model.md)
 - [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
 - [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
 - [G3. With some templates, system messages were left out of the prompt](g3-system-messages-dropped.md)
@@ -196,6 +222,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On a gateway without keys, one caller could keep all others from storing responses](gateway-one-caller-fills-the-store.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
+- [A tool was called after `tool_removal`](gateway-removed-tool-is-called.md)
 - [With SentencePiece, an echo and `/detokenize` added a space](gateway-sentencepiece-added-a-space.md)
 - [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
 - [Slow embeddings were silent for over a minute](gateway-slow-embeddings-are-silent.md)
@@ -208,6 +235,21 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
+- [A number with a bound lost its exponent](grammar-bounded-number-loses-its-exponent.md)
+- [Under `tool_choice: "none"`, a call came back as the answer's text](grammar-call-as-text-under-tool-choice-none.md)
+- [With tools, a turn could not end in its thoughts, and a call there was lost](grammar-call-in-unclosed-thoughts.md)
+- [A `date` could be one that no calendar has](grammar-date-that-no-calendar-has.md)
+- [An escape became another letter](grammar-escapes-become-other-letters.md)
+- [An exclusive minimum was let through](grammar-exclusive-bound-let-through.md)
+- [Under Llama 3, a JSON answer became an invented call](grammar-json-answer-becomes-a-bare-call.md)
+- [After a prefill, JSON began again](grammar-json-begins-again-after-a-prefill.md)
+- [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
+- [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
+- [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
+- [One keyword left a tool with no schema at all](grammar-one-keyword-drops-the-whole-schema.md)
+- [A call in Python's syntax came back as text](grammar-pythonic-call-comes-back-as-text.md)
+- [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
+- [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
@@ -250,6 +292,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [A long session whose repair passed one peer twice replayed for ever](limits-a-chain-s-own-hops-fill-a-peer.md)
+- [A limit that just filled the context was cut short, and called done](limits-a-limit-at-the-context-passes-for-none.md)
+- [A pause of the largest holder ended an answer early, as if it were whole](limits-a-pause-ends-an-answer.md)
+- [A penalty on a very long prompt made the client drop its own connection](limits-a-penalty-s-history-overflows-a-frame.md)
+- [A verified answer hung at the size of its second holder](limits-a-verified-answer-hangs-at-the-second-holder.md)
+- [An answer with no limit evicted itself at the end of the cache, over and over](limits-an-answer-evicts-itself.md)
+- [An unverified answer waited for ever on a sole holder that it had outgrown](limits-an-outgrown-sole-holder-stays.md)
+- [Hidden states hung when the only holder with memory for them died](limits-hidden-states-hang-without-their-large-holder.md)
+- [A verified session waited for ever while its other chain had all the large holders](limits-one-chain-has-all-large-holders.md)
 - [A gateway sent long answers at 2 MB/s](long-answers-crawl.md)
 - [M1. A chat with a GGUF file lost its first token if the template left that to the tokenizer](m1-chat-without-first-token.md)
 - [M2. Gemma 3 from a folder wrote `▁▁▁▁` for every run of spaces](m2-gemma-spaces.md)
@@ -314,17 +365,24 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A false relay that never answered could keep a peer from dialing a node for good](net-a-stalling-relay-holds-a-dial.md)
 - [A stranger who made 64 MiB wait for a node had everybody's messages to it dropped](net-a-stranger-fills-a-node-s-queue.md)
+- [Without gossip, a gateway lost a peer with a wrong clock after four minutes](net-a-wrong-clock-vouches-for-itself.md)
 - [A peer whose new address comes before its route is found only after 15 s](net-an-address-before-its-route.md)
+- [`--announce NAME:PORT` took the name's IPv6 address for a peer that listens on IPv4](net-announced-name-of-the-other-ip-version.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Two friends behind routers could be left without a link, and so lose each other with their founder](net-crossed-hole-punches.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
 - [A peer that had once had a near relay kept changing far ones](net-far-guest-that-was-near.md)
+- [With the founder gone, a peer with a forwarded port was lost when its router got another address](net-forwarded-peer-keeps-a-dead-address.md)
+- [A founder could print and announce a link-local address](net-founder-announces-a-link-local-address.md)
+- [A founder who started before her network, or by `--data` alone, stayed on loopback](net-founder-before-her-network.md)
 - [Friends behind routers stopped when their founder was lost](net-friends-stopped-with-their-founder.md)
 - [A call from its own client hid from a peer that it could no longer be dialed](net-its-own-client-hides-a-move.md)
 - [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
 - [A stranger who had a little wait for each of many nodes could have an honest dial dropped](net-many-small-dials-drop-an-honest-one.md)
 - [Strangers at many addresses could still have everybody's messages to a node dropped](net-many-strangers-fill-a-queue.md)
+- [Nodes that joined by `HOST:PORT` never found a founder who came back with a new identity](net-named-address-is-resolved-once.md)
+- [After a one-way cut, a relayed peer stayed out for another minute](net-one-way-cut-blocks-the-listening-port.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
@@ -365,11 +423,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [An earlier answer that mentioned `</think>` lost all text before it](prompts-a-mentioned-tag-cut-an-answer.md)
+- [gpt-oss was shown what it had told the user as its private thoughts](prompts-a-preamble-became-thoughts.md)
 - [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
 - [A file that an agent read could forge turns of the chat](prompts-a-result-could-forge-turns.md)
 - [A template that was saved on Windows put carriage returns into every prompt](prompts-carriage-returns-from-a-template.md)
 - [A template's expressions gave other text than in Python](prompts-expressions-differed-from-pythons.md)
+- [gpt-oss was shown a result under another tool's name](prompts-harmony-misnamed-a-result.md)
 - [A tool's result was shown as another call's](prompts-results-reached-the-wrong-call.md)
+- [Templates refused agents' ordinary histories and tools](prompts-templates-refused-ordinary-histories.md)
 - [A chat without tools took a template's branch for tools](prompts-tools-were-not-none-without-tools.md)
 - [`score_endings` scored only the last token after an empty prompt](python-endings-after-no-token.md)
 - [The Python client sent one model's token ids to another](python-ids-go-to-another-model.md)
@@ -407,6 +469,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A model that fitted was said not to](serve-a-cache-beyond-the-context.md)
 - [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
 - [The service file hid GPUs, and its state was not where the manual implied](service-hides-the-gpu.md)
+- [`relay status` had no name or totals for a peer 400 ms away](status-has-no-name-for-a-far-peer.md)
 - [A damaged stored response was served, and answered from](store-a-damaged-response-is-served.md)
 - [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
 - [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
@@ -420,6 +483,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
 - [Keys locked each other out for good, on an idle swarm](turns-keys-lock-each-other-out.md)
 - [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
+- [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
+- [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
+- [Restarting one of two holders stalls a long answer until it fails](verifying-a-restart-stalls-a-long-answer.md)
+- [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
+- [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
+- [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
+- [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)
 - [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
