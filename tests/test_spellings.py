@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import Swarm, request
+from relay_chain import Client
 from talker import CALL, END, START, write_talker
 from tokenizers import Tokenizer, decoders, normalizers
 from tokenizers.models import BPE
@@ -42,3 +43,5 @@ def test_the_space_that_sentencepiece_adds_is_neither_echoed_nor_spelt(tmp_path)
             of_text, of_ids = complete(gateway, prompt=[text, ids], echo=True, logprobs=0, max_tokens=1, logit_bias={4: 100})
             assert (of_text["text"], of_text["logprobs"]["text_offset"]) == (text + " B", offsets)
             assert of_ids["text"] == tokenizer.decode([*ids, 4], False)
+        client = Client(gateway.url)
+        assert client.score_endings([3], ["B", " B"]).tolist() == client.score_endings([3], [[2], [4]]).tolist()

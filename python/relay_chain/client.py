@@ -10,7 +10,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Iterable, Mapping
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Literal, Union, overload
 
 import numpy as np
@@ -120,7 +120,7 @@ class Client:
             whole = self.tokenize(prompt + ending, **how) if isinstance(prompt, str) and isinstance(ending, str) else []
             if whole[: len(tokens)] == tokens:
                 return whole
-            return tokens + self.tokenize(ending, add_special_tokens=False, model=how.get("model"))
+            return tokens + self._tokenize_within_a_text(ending, how.get("model"))
 
         scores = self._score([ended(ending) for ending in ordered(endings, "endings")], options)
         return np.array([each[len(tokens) - 1 :].sum() for each in scores], dtype=np.float32)
@@ -159,6 +159,15 @@ class Client:
         if named != rising:
             states = states[np.searchsorted(rising, named)]
         return states.squeeze(0) if is_one else states
+
+    def _tokenize_within_a_text(self, ending: str | Iterable[int], model: str | None) -> list[int]:
+        """Without the space that SentencePiece puts before a text's start."""
+        tokenize = partial(self.tokenize, add_special_tokens=False, model=model)
+        if isinstance(ending, str):
+            start, whole = tokenize("\n"), tokenize("\n" + ending)
+            if whole[: len(start)] == start:
+                return whole[len(start) :]
+        return tokenize(ending)
 
     def _model_of(self, options: Options) -> dict[str, Any]:
         """As `model`, for the one that `options` name. A gateway may serve several."""
