@@ -22,6 +22,7 @@ Read these first, in this order.
 
 | | decided |
 | --- | --- |
+| [defaults-under-faults](defaults-under-faults.md) | how often each promise broke at the default settings |
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [thin-links](thin-links.md) | a peer learns its uplink from the queue that all its packets share; a client keeps a small window of bulk for a thin peer |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
