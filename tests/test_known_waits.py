@@ -20,8 +20,7 @@ def begin(gateway, prompt, max_tokens):
 
     def read():
         with suppress(OSError, IncompleteRead):
-            for line in response:
-                lines.append(line)
+            lines.extend(response)
 
     threading.Thread(target=read, daemon=True).start()
     until(lambda: tokens(lines) or any(b'"error"' in line for line in lines))

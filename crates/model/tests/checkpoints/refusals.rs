@@ -91,6 +91,7 @@ fn a_tokenizer_s_setting_that_is_not_obeyed_is_refused_by_its_name() {
         assert_refused(&gguf.write(dir.path(), "bad.gguf"), key);
     }
 
+    let dir = tempdir().unwrap();
     export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
     let tokenizer = r#"{"model": {"type": "BPE", "vocab": {}, "merges": []}, "decoder": {"type": "BPEDecoder", "suffix": "</w>"}}"#;
     fs::write(dir.path().join("tokenizer.json"), tokenizer).unwrap();
