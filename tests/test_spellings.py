@@ -28,7 +28,7 @@ def test_an_echo_has_the_control_tokens_of_its_prompt(talker):
 
 
 def test_the_space_that_sentencepiece_adds_is_neither_echoed_nor_spelt(tmp_path):
-    tokenizer = Tokenizer(BPE({it: id for id, it in enumerate(["▁", "A", "B", "▁A", "▁B"])}, [("▁", "A"), ("▁", "B")]))
+    tokenizer = Tokenizer(BPE({it: id for id, it in enumerate(["▁", "A", "B", "▁A", "▁B", "\n"])}, [("▁", "A"), ("▁", "B")]))
     tokenizer.add_special_tokens(["</s>"])
     tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
     tokenizer.decoder = decoders.Sequence([decoders.Replace("▁", " "), decoders.Fuse(), decoders.Strip(" ", 1, 0)])

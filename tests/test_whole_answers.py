@@ -84,10 +84,12 @@ def test_the_python_client_uses_the_tokenizer_and_the_sizes_of_the_model_that_is
 
 def test_the_python_client_warns_of_unverified_blocks_that_only_the_body_names(monkeypatch):
     """So it is where they lose their second holder after a slow answer's header has gone out."""
-    body = json.dumps({"data": [{"embedding": [1.0]}], "unverified_blocks": [[4, 8]]}).encode()
-    monkeypatch.setattr(Client, "_send", lambda *_: body)
-    with pytest.warns(UnverifiedWarning, match=r"4\.\.8"):
-        Client().embed(["Hi"])
+    late = {"unverified_blocks": [[4, 8]]}
+    bodies = {"/v1/embeddings": {"data": [{"embedding": [1.0]}], **late}, "/v1/completions": {"choices": [{"text": "a"}, {"text": "b", **late}]}}
+    monkeypatch.setattr(Client, "_send", lambda _, path, __: json.dumps(bodies[path]))
+    for ask in [lambda: Client().embed(["Hi"]), lambda: Client().generate([1], n=2)]:
+        with pytest.warns(UnverifiedWarning, match=r"4\.\.8"):
+            ask()
 
 
 def test_slow_embeddings_are_not_silent_for_a_minute(swarm):

@@ -8,7 +8,7 @@
 
 **Cause.** The client read only the header, which had gone out by then.
 
-**Fix.** It reads a JSON answer's own field.
+**Fix.** It reads a JSON answer's own field, and each choice's.
 
 **Test.** `test_the_python_client_warns_of_unverified_blocks_that_only_the_body_names` in `tests/test_whole_answers.py`.
 

@@ -208,7 +208,8 @@ class Client:
     def _json(self, path: str, **fields: Any) -> Any:
         answer = json.loads(self._send(path, fields or None))
         # A slow answer's header has gone out before its end, and so may name too few.
-        verifying.warn_of(", ".join(f"{start}..{end}" for start, end in answer.get("unverified_blocks", [])))
+        spans = {tuple(span) for part in [answer, *answer.get("choices", [])] for span in part.get("unverified_blocks", [])}
+        verifying.warn_of(", ".join(f"{start}..{end}" for start, end in sorted(spans)))
         return answer
 
     def _send(self, path: str, body: Options | None) -> bytes:
