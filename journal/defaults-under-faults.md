@@ -31,3 +31,5 @@ It did not judge the 504 refusals as `busy`, nor whether `capacity` was true. Sh
 - A template that joins a bare float with `~` gets it without an exponent, unlike in transformers.
 - Other random draws fail three tests now and then: of thin uplinks, of placement, and of a late client's hole.
 - The fuzzer's seed 267 with `--liars --where-possible` has a false `no_holder`. Seed 2072, with `--cache-ends --drafts` too, has nine routes in one wait.
+
+Read in the code, and not shown: a SOCKS proxy's connections have no keepalive, and weights through any proxy may take a new connection for each range.

@@ -134,3 +134,16 @@ def test_an_answer_that_is_cut_short_replaces_no_whole_one(actor, page):
     page.get_by_label("Tokens").fill("1")
     say(page, button(page, "Regenerate").click)
     assert kept(page) == [["one"], ["one"]]
+
+
+def test_what_is_typed_and_asked_before_the_gateway_s_first_answer_is_obeyed(gateway, page):
+    held = []
+    page.route("**/swarm", lambda call: call.continue_() if held else held.append(call))
+    page.goto(gateway.url)
+    while not held:
+        page.wait_for_timeout(20)
+    page.get_by_label("Tokens").fill("3")
+    button(page, "Run").click()
+    held[0].continue_()
+    expect(page.locator("#story")).to_contain_text("Done")
+    assert len(page.inner_text(".answer").split()) == 3

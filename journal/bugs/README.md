@@ -58,7 +58,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 450
+## Fixed: 451
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A key with a letter outside Latin-1 locked the page for good](dashboard-an-odd-key-locks-the-page.md)
 - [One slip deleted a conversation for good](dashboard-delete-has-no-way-back.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
+- [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)

@@ -39,8 +39,8 @@ export function offerChat(picture, callbacks) {
     if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
-    form.tokens.value = Math.min(TOKENS_OF_NOISE, Math.ceil(Math.min(model.context, cache) / 2));
-    form.temperature.value = 0.8;
+    form.tokens.value ||= Math.min(TOKENS_OF_NOISE, Math.ceil(Math.min(model.context, cache) / 2));
+    form.temperature.value ||= 0.8;
   }
   open(chat);
 

@@ -13,6 +13,8 @@ const POLL_MS = 500;
 const MOURNING_MS = 8000;
 
 let picture = null;
+/** Whether a question waits for the gateway's first answer. */
+let isAsked = false;
 /** Each peer's last entry, and when that was seen. */
 const seen = new Map();
 /** The swarm takes a moment to notice what this page has done. */
@@ -28,6 +30,7 @@ async function poll() {
     $("#login").hidden = true;
     document.body.classList.remove("offline");
     draw();
+    if (isAsked) $("#ask").requestSubmit();
   } catch (error) {
     $("#login").hidden = error.code !== "invalid_api_key";
     document.body.classList.add("offline");
@@ -37,6 +40,7 @@ async function poll() {
       "bad",
     );
   }
+  isAsked = false;
   // A hidden tab must not keep the gateway surveying.
   setTimeout(() => requestAnimationFrame(poll), POLL_MS);
 }
@@ -150,6 +154,7 @@ $("#login").onsubmit = (event) => {
 // Until the gateway has answered, there is nobody to ask.
 $("#ask").onsubmit = (event) => {
   event.preventDefault();
+  isAsked = $("#login").hidden;
   $("#login").key.focus();
 };
 onresize = draw;
