@@ -61,10 +61,14 @@ def judge_fallback(v: Verdict, truth: Truth, s: Json) -> None:
 
 
 def was_away(truth: Truth, host: str, peer: str, block: int, lo: float, hi: float) -> bool:
-    """Whether at some time in between it had not served the block within this machine's reach for AWAY_S."""
+    """Whether at some time in between it had not served the block within this machine's reach for AWAY_S.
+
+    Time in which it served, and the machine reached no holder at all, is that machine's own cut and does not count.
+    """
     seen = 0.0
     for t, after in pairwise([*(t for t in truth.times if t < hi), hi]):
-        if any(p["peer"] == peer for p in truth.view(host, t)[block]):
+        reached = {p["peer"] for p in truth.view(host, t)[block]}
+        if peer in (reached or served(truth, block, t, t)):
             seen = after
         elif after >= lo and after - seen >= AWAY_S:
             return True
