@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 53
+## Open: 54
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Follow-ups take the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
+- [A number that its schema forbids is given an exponent that makes it valid](grammar-an-exponent-rescues-an-invalid-number.md)
 - [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
