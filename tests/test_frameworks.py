@@ -100,7 +100,7 @@ def test_ollama_s_options_are_obeyed_or_refused(talker):
 
     client = ollama.Client(talker.url)
     assert client.generate("talker", "Hello", raw=True, options=options).prompt_eval_count == 6
-    assert client.generate("talker", "Hello", format={"enum": ["yes"]}).response == '"yes"'
+    assert json.loads(client.generate("talker", "Hello", format={"enum": ["yes"]}).response) == "yes"
     assert client.generate("talker").done_reason == "load"
     assert client.show("talker").modelinfo["relay.block_count"] == 8
     with pytest.raises(ollama.ResponseError, match="^`mirostat`"):
