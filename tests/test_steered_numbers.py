@@ -2,19 +2,60 @@
 
 import json
 
+import actor
+import jsonschema
+import openai
 import pytest
+from harness import Swarm
+
+INTEGER, SHARE = {"type": "integer"}, {"type": "number", "minimum": 0, "maximum": 1}
+ASKED = {"model": "actor", "messages": [{"role": "user", "content": "Hello"}], "temperature": 0, "max_tokens": 50}
 
 
-class Steered(AssertionError):
-    pass
+def with_field(number):
+    return {"type": "object", "properties": {"n": number}, "required": ["n"], "additionalProperties": False}
 
 
-@pytest.mark.xfail(strict=True, raises=Steered, reason="journal/bugs/grammar-an-exponent-rescues-an-invalid-number.md")
+@pytest.fixture(scope="module")
+def counter(tmp_path_factory):
+    """It wants to write 2.5, as an answer or in a call. Asked about lanternfish, it wants 3.5e6, with the exponent as a token of its own."""
+    with pytest.MonkeyPatch.context() as patch:
+        opening, _, closing = actor.SCRIPTS["read_secret"]
+        scripts = {"greet": ['{"n": ', "2.5", "}"], "read_secret": [opening, '{"n": 2.5', " }", closing], "essay": ['{"n": 3.5', "e6", "\n}"]}
+        patch.setattr(actor, "SCRIPTS", scripts)
+        folder = actor.write_actor(tmp_path_factory.mktemp("counter") / "actor", blocks=1)
+    with Swarm(folder) as swarm:
+        swarm.serve("0..1")
+        yield swarm.gateway()
+
+
 def test_a_model_that_writes_a_fraction_for_an_integer_is_not_made_to_add_an_exponent(talker):
-    schema = {"type": "object", "properties": {"n": {"type": "integer"}}, "required": ["n"], "additionalProperties": False}
     messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 2.5'}]
-    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": schema}}
+    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
     answer = json.load(talker.post("chat/completions", **asked, logit_bias={ord("}"): 100}, temperature=0, max_tokens=40))
-    if "choices" in answer and "e" in answer["choices"][0]["message"]["content"].lower():
-        raise Steered(answer)
     assert answer["error"]["code"] == "schema_not_followed"
+
+
+@pytest.mark.parametrize("number", [INTEGER, SHARE, {"minimum": 100}, {"enum": [25, 7]}], ids=str)
+@pytest.mark.parametrize("strict", [None, False, True])
+def test_a_forbidden_number_is_named_in_an_error(counter, number, strict):
+    asked = {"response_format": {"type": "json_schema", "schema": with_field(number)}}
+    if strict is not None:
+        asked = {"tools": [{"type": "function", "function": {"name": "read_secret", "parameters": with_field(number), "strict": strict}}]}
+    with pytest.raises(openai.BadRequestError, match=r"the number 2\.5,") as failure:
+        counter.openai.chat.completions.create(**asked, **ASKED)
+    assert failure.value.code == "schema_not_followed"
+
+
+def test_an_exponent_that_the_model_wants_is_written(counter):
+    asked = ASKED | {"messages": [{"role": "user", "content": "lanternfish"}], "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
+    assert json.loads(counter.openai.chat.completions.create(**asked).choices[0].message.content) == {"n": 3_500_000}
+
+
+@pytest.mark.parametrize("number", [INTEGER, SHARE], ids=str)
+def test_a_model_with_no_number_in_mind_is_led_to_a_valid_one(talker, number):
+    form = {"type": "json_schema", "schema": with_field(number)}
+    for seed in range(40):
+        answer = json.load(talker.post("chat/completions", messages=ASKED["messages"], response_format=form, temperature=1, seed=seed, max_tokens=900))
+        assert "choices" in answer, (seed, answer)
+        jsonschema.validate(json.loads(answer["choices"][0]["message"]["content"]), form["schema"])

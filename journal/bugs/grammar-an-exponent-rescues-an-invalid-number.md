@@ -1,15 +1,17 @@
-# A number that its schema forbids is given an exponent that makes it valid
+# A number that its schema forbids was given an exponent that made it valid
 
-**Status:** open (answers)
+**Status:** fixed
 
 **Found by** an independent test of the mended grammar.
 
 **How it showed.** Asked for a price of 2.50 as an `integer`, SmolLM2-135M returned `2.50000000000000055e+050`. 9d86995d returned 2, and made 366 of 36.6.
 
-**Cause.** `2.5e6` is a valid integer, so the grammar now allows `2.5`. After that, only an exponent can end the number. The same holds for a number beyond its bounds.
+**Cause.** `2.5e6` is a valid integer, so the grammar allows `2.5`. After that, only an exponent can end the number. The same holds for a number beyond its bounds.
 
-**Tried.** Nothing in code. Forbidding `2.5` again would change valid answers. The number should be allowed to end, and the answer fail with `schema_not_followed`. Tools that are not strict would then need that check too.
+**Fix.** Where the mask allows nothing but more of a mantissa or an exponent, the sampler looks at the unmasked logits. If over half of the probability lies on forbidden tokens that end the number or add a digit, the answer fails with `schema_not_followed`, and the error names the number. That needs no validator, so it covers tools that are not strict.
 
-**Test.** `test_a_model_that_writes_a_fraction_for_an_integer_is_not_made_to_add_an_exponent` in `tests/test_steered_numbers.py`, which is expected to fail.
+Two other ways were weighed. Forbidding `2.5` again would turn a valid `2.5e6` into 2. Letting every mantissa end, and leaving it to the validator, would also fail the answers of a model that has no number in mind and ends one by chance.
 
-**Known issue.** A model that begins a number which its schema forbids, such as 2.5 for an `integer`, is made to add an exponent. The value is then valid, and may be far from what it meant.
+**Test.** `tests/test_steered_numbers.py`.
+
+**Cost.** Such a request now fails, where 9d86995d returned another number than the model meant.

@@ -42,6 +42,10 @@ impl ApiError {
         ApiError::new(StatusCode::BAD_REQUEST, "bad_input", format_args!("`{field}`: {problem}")).of(field)
     }
 
+    pub fn schema_not_followed(field: &str, message: impl Display) -> ApiError {
+        ApiError::new(StatusCode::BAD_REQUEST, "schema_not_followed", message).of(field)
+    }
+
     pub fn unsupported(field: impl Display) -> ApiError {
         ApiError::bad_field(field, "this is not supported here; leave it out")
     }
@@ -178,6 +182,7 @@ impl From<PickError> for ApiError {
     fn from(error: PickError) -> ApiError {
         match error {
             PickError::Grammar(error) => error.into(),
+            PickError::Number(error) => ApiError::schema_not_followed(error.field, error),
             PickError::NotFinite(error) => error.into(),
         }
     }

@@ -1,6 +1,8 @@
 //! One answer's choices, for sessions whose client has to see each token's logits.
 
-use crate::{Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget};
+use crate::{
+    ForbiddenNumber, Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget,
+};
 
 /// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
 #[derive(Clone)]
@@ -29,6 +31,9 @@ pub enum PickError {
     /// The grammar cannot go on.
     #[error(transparent)]
     Grammar(#[from] GrammarError),
+    /// The grammar could go on only to another number than the model means.
+    #[error(transparent)]
+    Number(#[from] ForbiddenNumber),
     /// The logits are no numbers.
     #[error(transparent)]
     NotFinite(#[from] NotFinite),
@@ -62,6 +67,7 @@ impl Sampler {
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
                 let allowed = grammar.allowed(model.info().vocabulary)?;
+                grammar.check_mantissa(model, &allowed, &sampling.adjust(&logits, position, history))?;
                 let mut masked = logits.clone();
                 mask(&mut masked, &allowed);
                 let due = due.filter(|&due| allowed[due as usize]);

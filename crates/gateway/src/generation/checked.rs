@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt};
 use relay_model::Model;
 use serde_json::Value;
@@ -80,5 +79,5 @@ async fn check(caller: Caller, pairs: Vec<(Value, String)>, field: &'static str)
     };
     let Some(breach) = caller.compute(validate).await??.breach else { return Ok(()) };
     let message = format!("the answer breaks its schema, which could not be enforced in full: {breach}");
-    Err(ApiError::new(StatusCode::BAD_REQUEST, "schema_not_followed", message).of(field))
+    Err(ApiError::schema_not_followed(field, message))
 }

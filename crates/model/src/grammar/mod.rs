@@ -9,6 +9,7 @@ mod drafts;
 mod formats;
 mod lark;
 mod listed;
+mod mantissa;
 mod matchers;
 mod numbers;
 mod objects;
@@ -23,6 +24,7 @@ mod turn;
 
 pub use self::lark::GrammarError;
 use self::lark::error;
+pub use self::mantissa::ForbiddenNumber;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};

@@ -192,6 +192,9 @@ impl Question {
             Some(PickError::Grammar(error)) => {
                 return Err(BadInput(format!("`{}`: {error}", error.field)).into());
             }
+            Some(PickError::Number(error)) => {
+                return Err(BadInput(format!("`{}`: {error}", error.field)).into());
+            }
             Some(PickError::NotFinite(error)) => return Ok(Answer { error: Some(error), ..answer }),
             None => {}
         }
