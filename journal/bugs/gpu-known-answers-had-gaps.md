@@ -12,4 +12,4 @@ in every tiling. A whole block at full size would have the same sums, but needs 
 **Test.** The emulator can flush floats, flush halves, or cut a product's loop short. `a_gpu_that_flushes_subnormals_never_serves` and
 `a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model` in `crates/relay/tests/swarm/gpu` use those.
 
-**Left.** Attention is tried only over 76 positions. The new answers have been tried only in the emulator.
+**Left.** [Long contexts](gpu-known-answers-had-no-long-context.md) came later. The new answers have been tried only in the emulator.

@@ -54,10 +54,14 @@ fn miscompile(ptx: &str) -> String {
     flushed.iter().fold(ptx.into(), |ptx, name| ptx.replace(name, &name.replace(".rn.", ".flushed.")))
 }
 
-/// Some software drivers end a loop after so many turns. This one does so in products, where only long rows come that far.
+/// Some software drivers end a loop after so many turns. This one does so where only long rows or long contexts come that far.
 fn most_turns(kernel: &Kernel) -> usize {
     let is_product = || kernel.code.iter().any(|it| matches!(it.operation, Operation::Multiply(_)));
-    if has_fault("cuts loops") && is_product() { 24 } else { usize::MAX }
+    match () {
+        () if has_fault("cuts loops") && is_product() => 24,
+        () if has_fault("cuts attention") && kernel.name.starts_with("values") => 8,
+        () => usize::MAX,
+    }
 }
 
 fn fail(code: i32, problem: impl std::fmt::Display) -> i32 {

@@ -1,5 +1,5 @@
 //! What a GPU must get right before it serves: a miniature of the model, in the model's own formats, through every kernel that
-//! the model can come to use; subnormal numbers; and sums of the model's full widths.
+//! the model can come to use; subnormal numbers; a long context; and sums of the model's full widths.
 //! The answers are the CPU's, which has known answers of its own.
 //!
 //! Tests show that the kernels are right. This checks what they cannot: the driver's compiler, and the chip.
@@ -16,7 +16,7 @@ use relay_kernels::Format;
 use relay_model::device::{
     self, Config, DeviceCache, DeviceLane, FeedForwardConfig, Formats, Projection, Shape, Shared, Source,
 };
-use relay_model::{Lane, Part, question};
+use relay_model::{Cache, Lane, Part, question};
 use std::sync::Arc;
 
 /// Each tiling, with rows that fill no tile exactly. Together they are more than a page of the cache.
@@ -28,6 +28,8 @@ const WIDTH: usize = 512;
 const FAINT: [f32; 3] = [1e-42, 1e-20, 1e-8];
 /// More than a tile's.
 const WIDE_OUTPUTS: usize = 19;
+/// The pages of the long context. Attention's 16 runs get several each, and no unrolled loop divides them.
+const LONG_PAGES: usize = 67;
 
 type Call = (Tiling, Vec<f32>);
 
@@ -86,17 +88,23 @@ fn check_block(engine: &Engine, config: &Config, weights: &RandomWeights) -> Res
     let (known, block) =
         (device::cpu_block(config, 0, weights), Block::load(&engine.kernels.gpu, config.layers[0], weights)?);
     let (mut known_cache, mut cache) = (known.new_cache(), DeviceCache::default());
-    for (tiling, mut rows) in calls() {
+    let compare = |known_cache: &mut Cache, cache: &mut DeviceCache, part: &str, (tiling, mut rows): Call| {
         let mut answer = rows.clone();
-        known.forward(&mut [Lane { cache: &mut known_cache, rows: &mut answer }]);
+        known.forward(&mut [Lane { cache: known_cache, rows: &mut answer }]);
         engine.forward(
             &[&block],
-            &mut [DeviceLane { caches: vec![&mut cache], rows: &mut rows }],
+            &mut [DeviceLane { caches: vec![cache], rows: &mut rows }],
             Some(tiling),
         )?;
-        expect(engine, "a block", &rows, &answer)?;
-    }
-    Ok(())
+        expect(engine, part, &rows, &answer)
+    };
+    calls().into_iter().try_for_each(|call| compare(&mut known_cache, &mut cache, "a block", call))?;
+    // The fuller page comes late, so that the peaks of the softmax rise in mid-context.
+    let numbers = Vec::from_iter((1..=LONG_PAGES).map(|page| usize::from(!page.is_multiple_of(13))));
+    device::repeat_pages(&mut known_cache, &mut cache, &numbers);
+    [Tiling::Deep, Tiling::Bulk].into_iter().try_for_each(|tiling| {
+        compare(&mut known_cache, &mut cache, "a long context", (tiling, question(WIDTH).collect()))
+    })
 }
 
 fn check_head(

@@ -126,6 +126,12 @@ impl KvCache {
         pages.iter().for_each(|page| ahead.push(page.get()));
     }
 
+    /// Becomes the whole pages that have these numbers, with any leftovers. That makes a long context for a test at no cost.
+    pub fn repeat_pages(&mut self, numbers: &[usize]) {
+        self.pages = numbers.iter().map(|&number| self.pages[number].clone()).collect();
+        self.positions = numbers.len() * PAGE_POSITIONS;
+    }
+
     /// Forgets all from `positions` on, as if they had never come.
     pub fn truncate(&mut self, positions: usize) {
         self.positions = self.positions.min(positions);

@@ -13,7 +13,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Head, Layer};
 pub use crate::error::DeviceError;
 pub use crate::page::{DeviceCache, Page};
-use crate::{Block, Checkpoint, Kernels, Model, ModelError, Part, Precision};
+use crate::{Block, Cache, Checkpoint, Kernels, Model, ModelError, PAGE_POSITIONS, Part, Precision};
 use relay_kernels::Format;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -102,6 +102,13 @@ pub fn cpu_block(config: &Config, index: u16, source: &dyn Source) -> Block {
 /// Likewise, what a head that is not tied makes of `rows`.
 pub fn cpu_logits(config: &Config, source: &dyn Source, rows: &[f32]) -> Vec<f32> {
     Head::load(config, Kernels::best(), source, None).logits(rows)
+}
+
+/// Makes one long context of two caches that have had the same few rows: the whole pages that have these numbers.
+pub fn repeat_pages(on_cpu: &mut Cache, on_device: &mut DeviceCache, numbers: &[usize]) {
+    on_cpu.kv_heads_mut().iter_mut().for_each(|head| head.repeat_pages(numbers));
+    on_device.pages = numbers.iter().map(|&number| on_device.pages[number].clone()).collect();
+    on_device.positions = numbers.len() as u32 * PAGE_POSITIONS;
 }
 
 /// A model's device, and its head there. The CPU has the head too, and takes over if the device fails.

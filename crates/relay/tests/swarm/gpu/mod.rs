@@ -173,6 +173,14 @@ fn a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model() {
 }
 
 #[test]
+fn a_gpu_that_attends_wrongly_only_to_long_contexts_never_serves() {
+    let machine = Machine::with(&models::llama());
+    machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+    machine.suffer("cuts attention");
+    machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong", "a long context"]);
+}
+
+#[test]
 fn without_a_gpu_auto_says_why_and_cuda_refuses() {
     let machine = Machine::with(&models::llama());
     Process::start(&mut machine.relay("serve --device cuda:1"))
