@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import io
 import json
@@ -230,5 +231,9 @@ class Client:
                 raise
             error = json.load(refusal)["error"]
             raise RelayError(error["message"], error["code"]) from None
-        except http.client.IncompleteRead:
-            raise RelayError("the session failed before all of its answer had come", "failed") from None
+        except http.client.IncompleteRead as cut:
+            error = {"message": "the session failed before all of its answer had come", "code": "failed"}
+            # A failure that comes after the status is the body.
+            with contextlib.suppress(ValueError, KeyError):
+                error = json.loads(cut.partial)["error"]
+            raise RelayError(error["message"], error["code"]) from None

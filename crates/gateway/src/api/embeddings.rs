@@ -86,5 +86,5 @@ pub async fn answer(
         unverified.add_to(&mut answer);
         Ok(Answer::new(&answer, charge).into_response())
     };
-    Ok(ignored.tell(slow_answer::keep_alive(answer, asked, || false, envelope).await?))
+    Ok(ignored.tell(slow_answer::keep_alive(answer, asked, envelope).await?))
 }

@@ -3,8 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::response::sse::Event;
@@ -172,15 +170,9 @@ pub async fn generate_with<R: Reply>(
     let mut attempt = Some(attempt);
     let steps = steps.inspect_ok(move |(_, step)| drop(attempt.take_if(|_| matches!(step, Step::Output(_)))));
     if !is_streamed {
-        let (asked, is_stalled) = (caller.asked, Arc::new(AtomicBool::new(false)));
-        let steps = steps.inspect_ok({
-            let is_stalled = is_stalled.clone();
-            move |(_, step)| {
-                is_stalled.store(matches!(step, Step::Notice(it) if it["event"] == "stalled"), Relaxed)
-            }
-        });
+        let asked = caller.asked;
         let answer = async move { gather(&caller, &order, reply, steps).await };
-        let response = slow_answer::keep_alive(answer, asked, move || is_stalled.load(Relaxed), R::ENVELOPE);
+        let response = slow_answer::keep_alive(answer, asked, R::ENVELOPE);
         return Ok(ignored.tell(response.await?));
     }
     let (share, mut steps) = charged::<R>(&caller, &order, at_once, steps)?;

@@ -17,21 +17,15 @@ use crate::error::ApiError;
 /// Proxies give up after 60 s without a byte. By now a new session has been refused, if it is going to be.
 const LONGEST_SILENCE: Duration = Duration::from_secs(45);
 
-/// The `answer` to a request that was `asked` then. One that is long in coming gets its status first, but not while it `is_stalled`,
-/// which may well end in an error.
+/// The `answer` to a request that was `asked` then. One that is long in coming gets its status first.
 pub async fn keep_alive(
     answer: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     asked: Instant,
-    is_stalled: impl Fn() -> bool,
     envelope: fn(&ApiError) -> Value,
 ) -> Result<Response, ApiError> {
-    let (mut answer, mut due) = (answer.boxed(), asked + LONGEST_SILENCE);
-    loop {
-        match timeout_at(due, &mut answer).await {
-            Ok(outcome) => return outcome,
-            Err(_) if is_stalled() => due = Instant::now() + KEEP_ALIVE,
-            Err(_) => break,
-        }
+    let mut answer = answer.boxed();
+    if let Ok(outcome) = timeout_at(asked + LONGEST_SILENCE, &mut answer).await {
+        return outcome;
     }
     let once = |bytes: Bytes| stream::iter([Ok::<_, io::Error>(bytes)]);
     let space = move || once(" ".into()).boxed();
@@ -58,11 +52,11 @@ mod tests {
     use super::*;
 
     /// The status, the body's pieces, and the longest silence, for an answer that takes so long.
-    async fn asked(seconds: u64, is_stalled: bool, fails: bool) -> (StatusCode, Vec<Option<Bytes>>, u64) {
+    async fn asked(seconds: u64, fails: bool) -> (StatusCode, Vec<Option<Bytes>>, u64) {
         let answer = sleep(Duration::from_secs(seconds))
             .map(move |()| if fails { Err(ApiError::stopping()) } else { Ok("{}".into_response()) });
         let mut times = vec![Instant::now()];
-        let response = keep_alive(answer, times[0], || is_stalled, ApiError::envelope).await.into_response();
+        let response = keep_alive(answer, times[0], ApiError::envelope).await.into_response();
         let (status, body) = (response.status(), response.into_body().into_data_stream());
         let pieces = body.inspect(|_| times.push(Instant::now())).map(Result::ok).collect().await;
         (status, pieces, times.windows(2).map(|pair| (pair[1] - pair[0]).as_secs()).max().unwrap())
@@ -70,16 +64,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_answer_is_never_silent_for_a_minute_and_is_the_same_json() {
-        let (status, pieces, silence) = asked(1000, false, false).await;
+        let (status, pieces, silence) = asked(1000, false).await;
         let body = pieces.into_iter().map(Option::unwrap).collect::<Vec<_>>().concat();
         assert_eq!((status, body.trim_ascii_start(), silence), (StatusCode::OK, &b"{}"[..], 45));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_failure_is_a_status_if_it_is_early_or_ends_a_stall_and_else_breaks_the_body_off() {
-        assert_eq!(asked(30, false, true).await.0, StatusCode::SERVICE_UNAVAILABLE);
-        assert_eq!(asked(300, true, true).await.0, StatusCode::SERVICE_UNAVAILABLE);
-        let (_, pieces, _) = asked(300, false, true).await;
+    async fn a_failure_is_a_status_if_it_is_early_and_else_breaks_the_body_off() {
+        assert_eq!(asked(30, true).await.0, StatusCode::SERVICE_UNAVAILABLE);
+        let (_, pieces, _) = asked(300, true).await;
         assert!(matches!(&pieces[..], [.., Some(error), None] if error.starts_with(br#"{"error""#)));
     }
 }
