@@ -97,3 +97,8 @@ def test_slow_embeddings_are_not_silent_for_a_minute(swarm):
     gateway = swarm.gateway()
     response = gateway.post("embeddings", input=[1] * 1000)
     assert (response.status, response.read(1)) == (200, b" ")
+
+
+def test_the_python_client_refuses_tools_whose_calls_it_would_drop(actor):
+    with pytest.raises(RelayError, match="tools"):
+        Client(actor.url).generate([{"role": "user", "content": "Hi"}], tools=[{"type": "function", "function": {"name": "read_secret"}}])

@@ -97,7 +97,7 @@ class Client:
         It has at most 64 tokens, unless `max_tokens` or another name for it, such as `max_new_tokens`, says otherwise.
         `max_tokens=None` sets no limit. After chat messages the text is the answer, without the model's thoughts.
         """
-        refuse(options, ["logprobs", "stream"], "generate() returns only text; use the `openai` package")
+        refuse(options, ["functions", "logprobs", "stream", "tools"], "generate() returns only text; use the `openai` package")
         if max_tokens not in (..., None):
             options["max_tokens"] = max_tokens
         elif all(options.get(name) is None for name in LIMITS):
