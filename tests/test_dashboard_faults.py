@@ -6,7 +6,7 @@ import signal
 import pytest
 from actor import GREETING
 from playwright.sync_api import expect
-from test_dashboard import browser, kept, open_chat, page, say, type_in  # noqa: F401
+from test_dashboard import boxes, browser, kept, open_chat, page, say, type_in  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -147,3 +147,80 @@ def test_what_is_typed_and_asked_before_the_gateway_s_first_answer_is_obeyed(gat
     held[0].continue_()
     expect(page.locator("#story")).to_contain_text("Done")
     assert len(page.inner_text(".answer").split()) == 3
+
+
+def with_picture(page, change):
+    """Has the page see the swarm as `change` leaves it."""
+
+    def answer(call):
+        picture = call.fetch().json()
+        change(picture)
+        call.fulfill(json=picture)
+
+    page.route("**/swarm", answer)
+
+
+def test_a_question_that_waits_for_a_holder_says_so(actor, page):
+    open_chat(page, actor.url).evaluate(STALL, "")
+    with_picture(page, lambda picture: picture.update(peers=[peer for peer in picture["peers"] if peer["blocks"] == [0, 4]]))
+    button(page, "Send").click()
+    expect(page.locator("#try")).to_contain_text("Waiting: nobody holds 4..8")
+    button(page, "Stop").click()
+    expect(page.locator("#try")).not_to_contain_text("Waiting")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_unverified_blocks_and_liars_are_shown(actor, page):
+    notices = [{"event": "unverified", "blocks": [[4, 8]]}, {"event": "liar", "peer": "12D3KooWLiar"}]
+    events = "".join(f": {json.dumps(notice)}\n\n" for notice in notices) + chunk("Hi", "stop") + "data: [DONE]\n\n"
+    open_chat(page, actor.url).evaluate(STALL, events)
+    button(page, "Send").click()
+    expect(page.locator("#story")).to_contain_text("its arithmetic is wrong")
+    expect(page.locator(".turn footer .bad")).to_have_text("Blocks 4..8 were not verified")
+
+
+def test_a_hop_is_drawn_only_while_its_peer_holds_it_and_its_chat_is_open(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    expect(page.locator("#hops g")).to_have_count(2)
+    with_picture(page, lambda picture: [peer.update(blocks=[0, 4]) for peer in picture["peers"]])
+    expect(page.locator("#hops g")).to_have_count(1)
+    button(page, "New chat").click()
+    expect(page.locator("#route")).to_be_empty()
+    expect(page.locator("#hops g")).to_have_count(0)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_peer_is_found_in_any_case(actor, page):
+    open_chat(page, actor.url).get_by_label("Find peers").fill("aDA")
+    expect(page.locator("#peers tr td:first-child span")).to_have_text(["Ada"])
+
+
+def test_the_links_of_an_unlocked_page_work(swarm, page):
+    swarm.serve("0..8")
+    page.goto(swarm.gateway("--api-key secret").url)
+    page.get_by_label("API key").fill("secret")
+    button(page, "Unlock").click()
+    with page.expect_popup() as popup:
+        page.get_by_role("link", name="Metrics").click()
+    expect(popup.value.locator("body")).to_contain_text("relay_gateway_tokens_total")
+
+
+def test_on_a_phone_no_button_covers_code(actor, page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    type_in(open_chat(page, actor.url), "lanternfish")
+    [copy], [code] = boxes(page, "pre button"), boxes(page, "pre code")
+    assert copy["bottom"] <= code["top"]
+
+
+def test_on_a_phone_kill_is_in_view(swarm, page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(swarm.up("--peers 2").url)
+    expect(page.locator("#peers button")).to_have_count(2)
+    assert all(box["right"] <= 390 for box in boxes(page, "#peers button"))
+
+
+def test_no_chart_covers_its_tile_s_details(actor, page):
+    page.set_viewport_size({"width": 1280, "height": 800})
+    type_in(open_chat(page, actor.url), "one")
+    [chart], [details] = boxes(page, "#rate svg"), boxes(page, "#rate small")
+    assert chart["bottom"] <= details["top"]

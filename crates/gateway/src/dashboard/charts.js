@@ -21,7 +21,7 @@ export function drawTiles({ peers, activity, unlisted, is_partial }, holders) {
   tile(
     "#pace",
     paced ? time(paced.pace_p50_ms) : "–",
-    paced ? `p99 ${time(paced.pace_p99_ms)}` : "no tokens yet",
+    paced ? `p99 ${time(paced.pace_p99_ms)}` : "no tokens of late",
   );
   tile("#stalls", number(stalled), `${count(repairs, "repair")} so far`);
   $("#stalls b").classList.toggle("bad", stalled > 0);

@@ -3,7 +3,7 @@
 import { stream } from "./api.js";
 import { $, html, write } from "./draw.js";
 import * as history from "./history.js";
-import { Run } from "./session.js";
+import { Run, session } from "./session.js";
 import { AnswerTurn, NOTES, editedIn, isLeftOut, questionTurn } from "./turn.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
@@ -99,6 +99,8 @@ function open(next) {
   chat = next;
   sessionStorage.setItem("chat", chat.id);
   for (const part of ["#talk", "#story", "#progress", "#unsaved"]) $(part).replaceChildren();
+  Object.assign(session, { state: "idle", chain: [] });
+  page.redraw();
   chat.messages.forEach((_, index) => show(index).finish?.(() => regenerate(index)));
   showControls();
 }

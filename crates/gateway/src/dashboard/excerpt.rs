@@ -52,9 +52,10 @@ pub(super) fn is_sought(text: &str, advert: &Advert, name: Option<&str>) -> bool
     match text.parse() {
         Ok(block) if text.len() <= 4 => advert.span.contains(block),
         _ => {
+            let text = text.to_lowercase();
             text.is_empty()
-                || name.is_some_and(|name| name.contains(text))
-                || relay_net::peer_name(advert.contact.id).contains(text)
+                || name.is_some_and(|name| name.to_lowercase().contains(&text))
+                || relay_net::peer_name(advert.contact.id).to_lowercase().contains(&text)
         }
     }
 }

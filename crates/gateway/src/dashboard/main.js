@@ -60,6 +60,9 @@ function draw() {
   else showHealth(`All ${model.blocks} blocks are held`, "");
   write($("#missing"), picture.missing ?? "");
   write($("#route"), session.chain.map(([peer, ...blocks]) => `${name(peer)} ${span(blocks)}`).join(" → "));
+  // A request with no chain has no stream yet, in which the gateway could say so.
+  const isHeldUp = session.state === "running" && session.chain.length === 0 && unheld.length > 0;
+  write($("#hindrance"), isHeldUp ? `Waiting: nobody holds ${unheld.join(", ")}` : "");
   write($("#excerpt"), unlisted ? `${number(unlisted.peers)} more are not shown: search to find one` : "");
   drawTiles({ peers, activity, unlisted, is_partial }, holders);
   drawMap(model.blocks, withAbsent(peers), holders, { ...session, label: name });
@@ -99,9 +102,9 @@ function withAbsent(peers) {
 
 /** The session's peers come first, since those are the ones worth killing. */
 function drawPeers(peers, hasButtons) {
-  const wanted = $("#filter").value.trim();
+  const wanted = $("#filter").value.trim().toLowerCase();
   const isWanted = (peer) =>
-    /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : (peer.peer + nameOf(peer)).includes(wanted);
+    /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : (peer.peer + nameOf(peer)).toLowerCase().includes(wanted);
   const isHop = ({ peer }) => session.chain.some(([name]) => name === peer);
   const create = ({ peer }) => {
     // The next row slides under the second click of a double one.
@@ -146,6 +149,13 @@ $("#filter").oninput = draw;
 $("#map").onclick = ({ target }) => {
   $("#filter").value = shortName(target.closest("[data-peer]")?.dataset.peer ?? "");
   draw();
+};
+// A link cannot send the key.
+$("nav").onclick = async (event) => {
+  if (!hasKey() || !event.target.href) return;
+  event.preventDefault();
+  const text = await call(event.target.href).then((answer) => answer.text(), (error) => error.message);
+  open(URL.createObjectURL(new Blob([text], { type: "text/plain;charset=utf-8" })));
 };
 $("#login").onsubmit = (event) => {
   event.preventDefault();

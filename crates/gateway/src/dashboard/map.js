@@ -138,7 +138,9 @@ function drawHoles({ x, height, blocks }, holes) {
 }
 
 function drawChain({ x, y, lane, isCrowded }, { chain, replacements, label }) {
-  const hops = chain.map(([name, start, end]) => {
+  // A peer that has moved to other blocks has no bar under its old hop.
+  const hasBar = ([name, start, end]) => places.get(name).blocks[0] <= start && end <= places.get(name).blocks[1];
+  const hops = chain.filter(hasBar).map(([name, start, end]) => {
     const bend = Math.min(26, (x(end) - x(start)) / 3);
     return {
       name,

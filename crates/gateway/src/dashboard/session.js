@@ -39,9 +39,10 @@ export class Run {
         else this.onChunk(message);
       }
     } catch (error) {
-      if (signal.aborted) this.tell("Stopped");
-      else this.tell(`Failed: ${error.message}`, "bad");
-      this.turn.message.note = signal.aborted ? NOTES.stopped : `Failed: ${error.message}`;
+      // That is how browsers report any trouble of the network.
+      const failure = `Failed: ${error instanceof TypeError ? "the connection to the gateway broke" : error.message}`;
+      this.turn.message.note = signal.aborted ? NOTES.stopped : failure;
+      this.tell(this.turn.message.note, signal.aborted ? "" : "bad");
     }
     this.showPace();
     this.change({ state: "ended" });

@@ -63,7 +63,7 @@ export class AnswerTurn {
     const omission = isLeftOut(this.message) && "The model is not sent this question again";
     const notes = [repairs && `${count(repairs, "repair")} of its chain`, doubt, note, omission].filter(Boolean).join(" · ");
     const buttons = this.isMarkdown ? [copyButton(() => content), button("Regenerate", regenerate)] : [];
-    following(() => this.footer.replaceChildren(...buttons, html("span", {}, notes)));
+    following(() => this.footer.replaceChildren(...buttons, html("span", { className: doubt || (note && note !== NOTES.stopped) ? "bad" : "" }, notes)));
   }
 
   draw() {
