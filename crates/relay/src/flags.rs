@@ -55,10 +55,10 @@ pub struct Generation {
     /// The most tokens that an answer may have
     #[arg(long, env = "RELAY_MAX_TOKENS", value_name = "N", default_value = "128")]
     pub max_tokens: u32,
-    /// The same seed gives the same tokens [default: 0; in a chat, a new one for each answer]
+    /// The same seed gives the same tokens [default: 0; in `relay chat`, a new one for each answer]
     #[arg(long, env = "RELAY_SEED", value_name = "N")]
     seed: Option<u64>,
-    /// 0 always picks the likeliest token [default: 0; in a chat, the model's own settings]
+    /// 0 always picks the likeliest token [default: 0; in `relay chat`, the model's own settings]
     #[arg(long, env = "RELAY_TEMPERATURE", value_name = "X", value_parser = temperature)]
     temperature: Option<f32>,
     /// Sample from only this many of the likeliest tokens; 0 keeps all

@@ -66,7 +66,7 @@ pub struct Http {
     #[arg(long, env = "RELAY_CORS_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
     #[arg(value_parser = StringValueParser::new().map(|text| text.trim().to_owned()))]
     cors_origin: Vec<String>,
-    /// Answer under this host name, and under no other but localhost; * allows all. May repeat
+    /// Answer under this host name, and under no other but localhost and addresses; * allows all. May repeat
     #[arg(long, env = "RELAY_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
     #[arg(value_parser = StringValueParser::new().map(|text| text.trim().to_owned()))]
     allow_host: Vec<String>,

@@ -24,7 +24,7 @@ pub struct Output {
     /// Write one JSON object a line to stdout
     #[arg(long, global = true, env = "RELAY_JSON", value_parser = BoolishValueParser::new())]
     pub json: bool,
-    /// Write no progress to stderr, only errors
+    /// Write no progress to stderr, only errors and the warning of unverified blocks
     #[arg(long, short, global = true, env = "RELAY_QUIET", value_parser = BoolishValueParser::new())]
     pub quiet: bool,
 }

@@ -33,7 +33,7 @@ pub struct Args {
     /// Change a field of the scenario, as in load.open_sessions=500; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_SET")]
     set: Vec<String>,
-    /// Have every node follow a rival design, as in path=client (docs/INTERFACE.md lists them); may repeat
+    /// Have every node follow a rival design, as in standbys=false (docs/INTERFACE.md lists them); may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
     /// Put time 0 this long after the start, up to 120 [default: once every peer has settled]
