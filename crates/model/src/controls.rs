@@ -7,6 +7,9 @@ use tokenizers::{Model, OffsetType, PreTokenizer, Token, Tokenizer};
 
 /// A template is searched for so many added tokens that are not special. Gemma 3 has some thousands.
 const MOST_SEARCHED: usize = 1 << 14;
+/// One byte that JSON's strings allow. In a token, a letter that Unicode never assigns stands in for it, so that no token can forge it.
+pub const FLAG: char = '\x7F';
+pub const STAND_IN: char = '\u{FDD0}';
 
 /// Spellings, sorted. None begins with another.
 #[derive(Debug, Default)]
@@ -25,17 +28,51 @@ impl Controls {
         Controls(all)
     }
 
-    /// Puts `wedge` after the first letter of each spelling in `text`.
-    pub fn part(&self, text: &str, wedge: &str) -> String {
-        let mut parted = String::with_capacity(text.len());
-        for (at, letter) in text.char_indices() {
-            let rest = &text[at..];
-            let nearest = self.0[..self.0.partition_point(|it| it.as_str() <= rest)].last();
-            parted.push(letter);
-            parted.extend(nearest.filter(|it| rest.starts_with(*it)).map(|_| wedge));
-        }
-        parted
+    /// Those that `keep` takes.
+    pub fn only(&self, keep: impl Fn(&str) -> bool) -> Controls {
+        Controls(self.0.iter().filter(|it| keep(it)).cloned().collect())
     }
+
+    /// Each spelling in `text`, and where it begins.
+    pub fn find_in(&self, text: &str) -> impl Iterator<Item = (usize, &str)> {
+        text.char_indices().filter_map(move |(at, _)| {
+            let rest = &text[at..];
+            let nearest = self.0[..self.0.partition_point(|it| it.as_str() <= rest)].last()?;
+            rest.starts_with(nearest).then_some((at, nearest.as_str()))
+        })
+    }
+
+    /// From where on `text` is the start of some spelling.
+    pub fn first_unfinished(&self, text: &str) -> usize {
+        let is_start = |rest: &str| {
+            self.0
+                .get(self.0.partition_point(|it| it.as_str() <= rest))
+                .is_some_and(|it| it.starts_with(rest))
+        };
+        text.char_indices().map(|(at, _)| at).find(|&at| is_start(&text[at..])).unwrap_or(text.len())
+    }
+
+    /// Puts `wedge` after the first letter of each spelling in `text` that `is_quoted`.
+    pub fn part(&self, text: &str, wedge: &str, is_quoted: impl Fn(&str) -> bool) -> String {
+        let starts = self.find_in(text).filter(|(_, spelling)| is_quoted(spelling));
+        insert(text, wedge, starts.map(|(at, _)| text.ceil_char_boundary(at + 1)))
+    }
+
+    /// Puts a flag before each spelling in `text`. A grammar has flags in its markup and in its tokens, and so is not deceived by
+    /// tokens that only add up to a spelling.
+    pub fn flagged(&self, text: &str) -> String {
+        let text = text.replace(FLAG, &STAND_IN.to_string());
+        insert(&text, &FLAG.to_string(), self.find_in(&text).map(|(at, _)| at))
+    }
+}
+
+fn insert(text: &str, mark: &str, places: impl Iterator<Item = usize>) -> String {
+    let (mut marked, mut done) = (String::with_capacity(text.len()), 0);
+    for at in places {
+        marked.extend([&text[done..at], mark]);
+        done = at;
+    }
+    marked + &text[done..]
 }
 
 fn can_be_parted(spelling: &str) -> bool {

@@ -277,6 +277,11 @@ impl Model {
         Chat { messages: messages.to_vec(), ..Chat::default() }.prompt(self)
     }
 
+    /// The spellings that are markup only as one token.
+    pub(crate) fn markers(&self) -> &crate::controls::Controls {
+        self.text().markers(&self.info.end_tokens)
+    }
+
     /// The checkpoint's chat template, or a plain one if it has none.
     pub fn chat_template(&self) -> ChatTemplate {
         self.text().chat_template(&self.info.end_tokens)

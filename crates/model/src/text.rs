@@ -5,6 +5,7 @@ use crate::encoder::{Encoder, Reading};
 use crate::{ChatTemplate, InputError, Sampling, recommended, tokenizer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::OnceLock;
 use tokenizers::{Encoding, Token, Tokenizer};
@@ -115,6 +116,7 @@ pub struct Text {
     tokenizer: Option<(Encoder, Vocabulary)>,
     settings: TextSettings,
     controls: OnceLock<Controls>,
+    markers: OnceLock<Controls>,
 }
 
 /// What is known of a tokenizer outside its sandbox.
@@ -145,13 +147,21 @@ impl Text {
             return Err(format!("its chat template has over {LONGEST_TEMPLATE} bytes").into());
         }
         let tokenizer = settings.tokenizer.take().map(|json| Encoder::load(json, vocabulary)).transpose()?;
-        Ok(Text { tokenizer, settings, controls: OnceLock::new() })
+        Ok(Text { tokenizer, settings, controls: OnceLock::new(), markers: OnceLock::new() })
     }
 
     pub fn controls(&self) -> &Controls {
         let added = self.tokenizer.as_ref().map_or(&[][..], |(_, vocabulary)| &vocabulary.added);
         self.controls
             .get_or_init(|| Controls::new(added, self.settings.chat_template.as_deref().unwrap_or_default()))
+    }
+
+    /// The [`controls`](Self::controls) that can stand within an answer.
+    pub fn markers(&self, end_tokens: &[u32]) -> &Controls {
+        self.markers.get_or_init(|| {
+            let ends = BTreeSet::from_iter(end_tokens.iter().map(|&token| self.token_spelling(token)));
+            self.controls().only(|spelling| !ends.contains(spelling.as_bytes()))
+        })
     }
 
     pub fn recommended_sampling(&self) -> Option<&Sampling> {

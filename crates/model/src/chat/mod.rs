@@ -134,10 +134,10 @@ impl Chat {
         for message in &mut chat.messages {
             // Templates also call a result's role `ipython`, `function` or `observation`.
             if !message.is_system() && message.role != "user" && message.role != "assistant" {
-                message.content = controls.part(&message.content, &wedge);
+                message.content = controls.part(&message.content, &wedge, |_| true);
             }
             for call in &mut message.tool_calls {
-                call.arguments = controls.part(&call.spaced_arguments(), &wedge);
+                call.arguments = controls.part(&call.spaced_arguments(), &wedge, |_| true);
             }
         }
         (chat, wedge)

@@ -1,5 +1,7 @@
 //! What all writers of rules need: literals, and a way to refuse.
 
+use crate::chat::ArgumentTags;
+use crate::controls::Controls;
 use serde_json::{Value, json};
 
 /// A constraint cannot be compiled, or cannot be followed any further.
@@ -27,7 +29,27 @@ pub fn any_of(texts: &[impl AsRef<str>]) -> String {
     format!("({})", texts.iter().map(|text| literal(text.as_ref())).collect::<Vec<_>>().join(" | "))
 }
 
-/// Lark's strings are JSON's.
+/// Lark's strings are JSON's, but take no bare DEL.
 pub fn literal(text: &str) -> String {
-    if text.is_empty() { String::new() } else { json!(text).to_string() }
+    if text.is_empty() { String::new() } else { json!(text).to_string().replace('\x7F', r"\u007f") }
+}
+
+/// Writes an answer's markup so that only a marker's own token matches it.
+#[derive(Clone, Copy)]
+pub struct Markup<'a>(pub &'a Controls);
+
+impl Markup<'_> {
+    pub fn literal(self, text: &str) -> String {
+        literal(&self.0.flagged(text))
+    }
+
+    pub fn any_of(self, texts: &[impl AsRef<str>]) -> String {
+        any_of(&Vec::from_iter(texts.iter().map(|text| self.0.flagged(text.as_ref()))))
+    }
+
+    pub fn tags(self, tags: &ArgumentTags) -> ArgumentTags {
+        let [open, before_string, before_json, close] =
+            [&tags.open, &tags.before_string, &tags.before_json, &tags.close].map(|tag| self.0.flagged(tag));
+        ArgumentTags { open, before_string, before_json, close, own_words: tags.own_words.clone() }
+    }
 }

@@ -23,7 +23,7 @@ mod tests;
 mod turn;
 
 pub use self::lark::GrammarError;
-use self::lark::error;
+use self::lark::{Markup, error};
 pub use self::mantissa::ForbiddenNumber;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
@@ -156,12 +156,18 @@ impl Compilation<'_> {
             && !self.compiler.model.info().end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
         let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
-        let mut lark = turn::rules(chat, format, &ending)? + PUNCTUATION + &json.unwrap_or_default();
-        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
+        let markers = self.compiler.model.markers();
+        let mut lark =
+            turn::rules(chat, format, &ending, Markup(markers))? + PUNCTUATION + &json.unwrap_or_default();
+        let tags = format
+            .calls
+            .as_ref()
+            .and_then(|calls| calls.tags.as_ref())
+            .map(|tags| Markup(markers).tags(tags));
         for (index, tool) in tools.iter().enumerate() {
             let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
             lark += &self
-                .rules(&name, schema, tool.strict, tags)
+                .rules(&name, schema, tool.strict, tags.as_ref())
                 .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
         }
         // Several schemas may define the same terminal.

@@ -2,6 +2,7 @@
 
 use super::formats;
 use super::terminal::{Terminal, either, escaped, numerals};
+use crate::controls::{FLAG, STAND_IN};
 use crate::schema::{Choice, in_rust};
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
 use serde_json::Value;
@@ -145,7 +146,8 @@ impl Spelling {
     }
 
     fn text(self, text: &str) -> String {
-        let is_plain = |letter: char| self == Spelling::Bare || letter.is_ascii_alphanumeric();
+        let is_plain =
+            |letter: char| self == Spelling::Bare && letter != FLAG || letter.is_ascii_alphanumeric();
         text.chars()
             .map(|it| if is_plain(it) { escaped(it) } else { self.class(&letters([(it, it)])) })
             .collect()
@@ -154,6 +156,9 @@ impl Spelling {
     /// Any one letter of `class`.
     fn class(self, class: &ClassUnicode) -> String {
         let (mut plain, mut ways) = (class.clone(), Vec::new());
+        if class.iter().any(|range| (range.start()..=range.end()).contains(&FLAG)) {
+            plain.union(&letters([(STAND_IN, STAND_IN)]));
+        }
         if self == Spelling::Json {
             plain.difference(&letters([('\0', '\x1F'), ('"', '"'), ('\\', '\\')]));
             let escapes = escapes(class);

@@ -1,6 +1,6 @@
 //! The rules for a whole turn: its thoughts, which nothing binds, and then an answer or calls.
 
-use super::lark::{GrammarError, any_of, error, literal};
+use super::lark::{GrammarError, Markup, any_of, error};
 use crate::chat::{CallFormat, Start, ThoughtFormat, harmony};
 use crate::{AnswerFormat, Chat};
 
@@ -17,35 +17,48 @@ pub struct Ending {
 }
 
 /// Defines `start`.
-pub fn rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<String, GrammarError> {
+pub fn rules(
+    chat: &Chat,
+    format: &AnswerFormat,
+    ending: &Ending,
+    markup: Markup<'_>,
+) -> Result<String, GrammarError> {
     if format.thoughts == ThoughtFormat::Harmony {
-        return Ok(harmony_rules(chat, format, ending) + TEXT);
+        return Ok(harmony_rules(chat, format, ending, markup) + TEXT);
     }
     let start = match (format.thoughts, format.start) {
         (ThoughtFormat::Tags(tags), Start::BeforeThoughts | Start::InThoughts) => {
             let start = match format.start {
                 Start::InThoughts => "start: thinking\n".into(),
                 // Being lazy, the opening wins over free text that starts alike.
-                _ => format!("start: opening thinking | body\nopening[lazy]: {}\n", any_of(&tags.openings())),
+                _ => format!(
+                    "start: opening thinking | body\nopening[lazy]: {}\n",
+                    markup.any_of(&tags.openings())
+                ),
             };
             // Models sometimes leave out the closing tag.
             let unclosed = match format.openings_in_thoughts() {
                 _ if format.has_free_text => " | TEXT".into(),
                 openings if openings.is_empty() => String::new(),
-                openings => format!(" | unclosed calls\nunclosed[lazy]: TEXT {}", any_of(&openings)),
+                openings => format!(" | unclosed calls\nunclosed[lazy]: TEXT {}", markup.any_of(&openings)),
             };
             format!(
                 "{start}thinking: thoughts body{unclosed}\nthoughts[lazy]: TEXT {}\n",
-                literal(tags.close())
+                markup.literal(tags.close())
             )
         }
         _ => "start: body\n".into(),
     };
-    Ok(start + &body_rules(chat, format, ending)? + TEXT)
+    Ok(start + &body_rules(chat, format, ending, markup)? + TEXT)
 }
 
 /// Defines `body`: all that follows thoughts in tags.
-fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<String, GrammarError> {
+fn body_rules(
+    chat: &Chat,
+    format: &AnswerFormat,
+    ending: &Ending,
+    markup: Markup<'_>,
+) -> Result<String, GrammarError> {
     // A blank line may follow thoughts. More would let a weak model write nothing else.
     let (gap, any_gap) = if format.start == Start::InAnswer { ("", "") } else { (r"/\n{1,2}/?", r"/\n*/") };
     // A line break would commit a model that means to begin a call with one.
@@ -53,11 +66,16 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
     let json = ending.is_json.then(|| format!("answer: {gap} {blank}? json\n"));
     // Free text, in which no call begins.
     let words = |calls: &CallFormat| match calls.marker() {
-        Some(_) => format!("WORDS: TEXT & ~(TEXT {} TEXT)\n", any_of(&calls.markers())),
+        // A model that is denied the marker's token must not spell its call out instead.
+        Some(_) => format!(
+            "WORDS: TEXT & ~(TEXT ({} | {}) TEXT)\n",
+            markup.any_of(&calls.markers()),
+            any_of(&calls.markers())
+        ),
         None => {
             let heads =
                 chat.tools.iter().chain(&chat.loaded_tools).flat_map(|tool| calls.bare_heads(&tool.name));
-            format!("WORDS: TEXT & ~({any_gap} {} TEXT)\n", any_of(&Vec::from_iter(heads)))
+            format!("WORDS: TEXT & ~({any_gap} {} TEXT)\n", markup.any_of(&Vec::from_iter(heads)))
         }
     };
     let Some(calls) = &format.calls else {
@@ -66,7 +84,7 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
             (json, _) => format!("body: answer\n{}", json.unwrap_or_default()),
         });
     };
-    let openings = any_of(&calls.openings());
+    let openings = markup.any_of(&calls.openings());
     let open = format!("OPEN: {gap} {openings}\n");
     let body = match (json, calls.marker()) {
         _ if chat.must_call() => format!("body: OPEN calls\n{open}"),
@@ -77,35 +95,36 @@ fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<Str
             return Err(error("response_format", problem));
         }
         (None, Some(marker)) => {
-            let (marker, rest) = (any_of(&calls.markers()), literal(&calls.open[marker.len()..]));
+            let (marker, rest) =
+                (markup.any_of(&calls.markers()), markup.literal(&calls.open[marker.len()..]));
             format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
         }
         (None, None) => {
             let head = |(index, name): (_, &String)| {
-                format!("HEAD_{index}: {gap} {}\n", any_of(&calls.bare_heads(name)))
+                format!("HEAD_{index}: {gap} {}\n", markup.any_of(&calls.bare_heads(name)))
             };
             let heads = String::from_iter(ending.tools.iter().enumerate().map(head));
             let first = each_tool(ending, |index, _| format!("HEAD_{index}"));
             format!("body: WORDS | ({first}) after_call\n{heads}{}", words(calls))
         }
     };
-    Ok(body + &calls_rules(calls, ending))
+    Ok(body + &calls_rules(calls, ending, markup))
 }
 
 /// Defines `calls`: all that follows the format's `open`.
-fn calls_rules(format: &CallFormat, ending: &Ending) -> String {
+fn calls_rules(format: &CallFormat, ending: &Ending, markup: Markup<'_>) -> String {
     let between = format.between.as_deref().filter(|_| ending.may_repeat);
-    let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
+    let more = between.map(|between| format!("({} call)*", markup.literal(between))).unwrap_or_default();
     // One terminal each, since a name may begin with another and its number.
     let header = |(index, name): (usize, &String)| {
         let number = if format.is_numbered { "/:[0-9]{1,6}/" } else { "" };
-        format!("HEADER_{index}: {} {number} {}\n", literal(name), literal(&format.middle))
+        format!("HEADER_{index}: {} {number} {}\n", markup.literal(name), markup.literal(&format.middle))
     };
     let headers: String = ending.tools.iter().enumerate().map(header).collect();
     let call = each_tool(ending, |index, _| format!("HEADER_{index}"));
     format!(
         "calls: call after_call\nafter_call: {more} {} \"\"\ncall: {call}\n{headers}",
-        literal(&format.close)
+        markup.literal(&format.close)
     )
 }
 
@@ -120,14 +139,15 @@ fn each_tool(ending: &Ending, header: impl Fn(usize, &str) -> String) -> String 
 }
 
 /// Any number of thoughts and preambles, and then one answer or one call.
-fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String {
-    let (answer, header) = (if ending.is_json { "BLANK? json" } else { "WORDS" }, any_of(&harmony::ANSWERS));
-    let (channel, end) = (any_of(&harmony::CALL_CHANNELS), any_of(&harmony::CALL_HEADER_ENDS));
+fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Markup<'_>) -> String {
+    let (answer, header) =
+        (if ending.is_json { "BLANK? json" } else { "WORDS" }, markup.any_of(&harmony::ANSWERS));
+    let (channel, end) = (markup.any_of(&harmony::CALL_CHANNELS), markup.any_of(&harmony::CALL_HEADER_ENDS));
     let call_header = |_, name: &str| {
-        let recipient = literal(&format!("{}{name}", harmony::RECIPIENT));
+        let recipient = markup.literal(&format!("{}{name}", harmony::RECIPIENT));
         format!("({channel} {recipient} {channel}? | {recipient} {channel}) {end}")
     };
-    let next = literal(harmony::NEXT_MESSAGE);
+    let next = markup.literal(harmony::NEXT_MESSAGE);
     let last = match each_tool(ending, call_header) {
         calls if chat.must_call() => calls,
         calls if calls.is_empty() => format!("{header} answer"),
@@ -140,12 +160,12 @@ fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String 
         _ => "answer".into(),
     };
     let asides = [harmony::THOUGHTS, harmony::PREAMBLE];
-    let aside = any_of(&asides[..if format.has_free_text { 2 } else { 1 }]);
+    let aside = markup.any_of(&asides[..if format.has_free_text { 2 } else { 1 }]);
     let or_last = if format.has_free_text { " | WORDS" } else { "" };
     format!(
         "start: {start}\nturn: {aside} aside | {last}\naside: message turn{or_last}\n\
          answer: {answer}\nmessage[lazy]: WORDS {next}\n\
          WORDS: TEXT & ~(TEXT {} TEXT)\n",
-        any_of(&harmony::CONTROLS)
+        markup.any_of(&harmony::CONTROLS)
     )
 }

@@ -10,6 +10,7 @@ mod inline;
 mod json;
 mod parts;
 mod pythonic;
+mod quotations;
 mod unbound;
 mod unread;
 
@@ -18,6 +19,7 @@ use crate::{Model, Utf8Stream};
 use harmony::HarmonyReader;
 use inline::InlineReader;
 pub use parts::{CallPiece, Parts};
+use quotations::Quotations;
 use unread::Unread;
 
 /// Reads one answer.
@@ -25,6 +27,7 @@ use unread::Unread;
 pub struct AnswerReader {
     format: AnswerFormat,
     utf8: Utf8Stream,
+    quotations: Quotations,
     unread: Unread,
     markup: Markup,
     /// The latest token ends a turn.
@@ -47,6 +50,7 @@ impl AnswerReader {
         AnswerReader {
             format,
             utf8: Utf8Stream::default(),
+            quotations: Quotations::default(),
             unread: Unread::default(),
             markup,
             has_ended: false,
@@ -58,7 +62,9 @@ impl AnswerReader {
         self.has_ended = model.info().end_tokens.contains(&token);
         let spell = if self.is_markup(model, token) { Model::token_spelling } else { Model::token_bytes };
         let text = self.utf8.push(&spell(model, token));
-        self.read(&text)
+        let text = self.quotations.part(text, model.markers(), |spelling| self.format.mentions(spelling));
+        let parts = self.read(&text);
+        self.quotations.join(parts)
     }
 
     /// Whether this next `token` is a control token that is neither text nor markup.
@@ -89,7 +95,7 @@ impl AnswerReader {
             Markup::Inline(reader) => parts.append(reader.finish(&self.format, rest, self.has_ended)),
             Markup::Harmony(reader) => reader.finish(&rest, &mut parts),
         }
-        parts
+        self.quotations.join(parts)
     }
 
     /// Reads all the tokens of an answer at once.

@@ -3,6 +3,7 @@
 mod call_formats;
 mod drafts;
 mod key_order;
+mod quotations;
 mod spellings;
 mod turns;
 
