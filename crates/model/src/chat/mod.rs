@@ -127,13 +127,21 @@ impl Chat {
     }
 
     /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
-    /// call's arguments, into which a model copies what it has read.
+    /// call's arguments, into which a model copies what it has read, or a later answer that repeats a result's spelling.
     fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
         let (mut chat, wedge, controls) =
             (self.clone(), layout::stem_of_marks(self), model.text().controls());
-        for message in &mut chat.messages {
+        let (mut read, last) = (BTreeSet::new(), self.messages.len().saturating_sub(1));
+        for (index, message) in chat.messages.iter_mut().enumerate() {
+            if message.role == "assistant" && !(self.continue_final_message && index == last) {
+                // Some callers write an answer's thoughts into its content.
+                let is_quoted = |spelling: &str| read.contains(spelling) && !thoughts::is_tag(spelling);
+                message.content = controls.part(&message.content, &wedge, is_quoted);
+                message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
+            }
             // Templates also call a result's role `ipython`, `function` or `observation`.
             if !message.is_system() && message.role != "user" && message.role != "assistant" {
+                read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
                 message.content = controls.part(&message.content, &wedge, |_| true);
             }
             for call in &mut message.tool_calls {

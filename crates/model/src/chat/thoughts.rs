@@ -43,6 +43,13 @@ impl ThoughtTags {
     }
 }
 
+/// Whether some model's thoughts begin or end with `spelling`.
+pub(super) fn is_tag(spelling: &str) -> bool {
+    [ThoughtTags::Angled, ThoughtTags::Square]
+        .iter()
+        .any(|tags| [tags.open(), tags.close()].contains(&spelling))
+}
+
 /// Where in the assistant's turn a prompt ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Start {
