@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
-from harness import until
+from harness import MODEL, until
 from relay_chain import Client, usage
 from test_keys import BOTH, ask, keys  # noqa: F401
 
@@ -50,3 +50,15 @@ def test_a_key_s_spare_sessions_make_way_within_its_limit(gateway):
     spare = ask(gateway, "b", max_tokens=200, stream=True, extra_headers={"Relay-Priority": "spare"})
     with ask(gateway, "b", max_tokens=200, stream=True), pytest.raises(openai.APIError, match="spare room"):
         list(spare)
+
+
+def test_a_short_chat_with_no_limit_is_a_small_request(gateway):
+    chat = {"messages": [{"role": "user", "content": "Hi"}], "logit_bias": {97: 100}, "stop": "a", "model": MODEL}
+    with ThreadPoolExecutor() as pool, ask(gateway, "a", max_tokens=500, stream=True):
+        try:
+            large = pool.submit(ask, gateway, "b", prompt=[5] * 1600)
+            until(lambda: of_bob(gateway).open_sessions)
+            time.sleep(2)
+            assert gateway.openai.with_options(api_key="c").chat.completions.create(**chat).usage.completion_tokens == 1 and not large.done()
+        finally:
+            gateway.kill()

@@ -114,6 +114,7 @@ impl Caller {
             Size {
                 prompt_tokens: request.prompt.len(),
                 positions: request.prompt.len() + request.max_tokens as usize,
+                is_cut_to_fit: request.is_cut_to_fit,
             },
             surveyor.capacity(self.is_spare),
         );

@@ -51,6 +51,8 @@ pub struct Size {
     pub prompt_tokens: usize,
     /// With those of its longest answer.
     pub positions: usize,
+    /// Its limit is only a cap, and mostly the whole context.
+    pub is_cut_to_fit: bool,
 }
 
 /// A user's name, and whether these are its spare sessions.
@@ -215,9 +217,9 @@ impl Line {
 
     fn has_room_for(&self, party: &Party) -> bool {
         let next = party.at(Stage::Waiting).values().next().copied().unwrap_or_default();
-        let may_pass = |owed: &Size| {
-            !party.is_spare && party.open() == 0 && next.positions <= owed.positions / FAR_SMALLER
-        };
+        let least = if next.is_cut_to_fit { next.prompt_tokens } else { next.positions };
+        let may_pass =
+            |owed: &Size| !party.is_spare && party.open() == 0 && least <= owed.positions / FAR_SMALLER;
         let goes_before = |other: &Party| {
             !other.at(Stage::Owed).values().all(may_pass)
                 && (party.is_spare || other.at(Stage::Running).len() <= party.open())
@@ -271,7 +273,7 @@ mod tests {
     type Place = (Ticket, watch::Receiver<Signal>);
 
     fn size(tokens: usize) -> Size {
-        Size { prompt_tokens: tokens, positions: tokens }
+        Size { prompt_tokens: tokens, positions: tokens, is_cut_to_fit: false }
     }
 
     fn shared() -> Line {
