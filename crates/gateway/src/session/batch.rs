@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde_json::Value;
+use tokio::time::Instant;
 
 use crate::error::ApiError;
 
@@ -56,6 +57,7 @@ pub fn run<T: Send + 'static>(
         window: most_at_once.min(count),
         may_retry: vec![false; count],
         pauses_left: 0,
+        unserved_since: Some(Instant::now()),
     };
     let next = async |mut batch: Batch<T>| Ok(batch.next().await?.map(|step| (step, batch)));
     stream::try_unfold(batch, next).boxed()
@@ -92,6 +94,8 @@ struct Batch<T> {
     may_retry: Vec<bool>,
     /// Each output renews them.
     pauses_left: u32,
+    /// Until a task has had a chain, none can have been refused for long because of another.
+    unserved_since: Option<Instant>,
 }
 
 impl<T: Send + 'static> Batch<T> {
@@ -108,11 +112,16 @@ impl<T: Send + 'static> Batch<T> {
                     if matches!(step, Step::Output(_)) {
                         (self.may_retry[index], self.pauses_left) = (false, MOST_PAUSES);
                     }
+                    if !matches!(&step, Step::Notice(notice) if notice["event"] != "route") {
+                        self.unserved_since = None;
+                    }
                     return Ok(Some((index, step)));
                 }
                 Some((index, Some(Err(error)))) => {
                     self.running -= 1;
-                    if error.code != "busy" || !self.may_retry[index] {
+                    let is_hopeless =
+                        self.running == 0 && self.unserved_since.is_some_and(|since| since.elapsed() > PAUSE);
+                    if error.code != "busy" || !self.may_retry[index] || is_hopeless {
                         return Err(error);
                     }
                     if self.running == 0 && self.pauses_left > 0 {
@@ -175,6 +184,19 @@ mod tests {
             assert_eq!(run_with_places(places).await.unwrap(), Vec::from_iter(0..40));
         }
         assert_eq!(run_with_places(0).await.unwrap_err().code, "busy");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_of_which_nothing_is_let_in_waits_no_longer_than_one_session() {
+        let (began, wait) = (Instant::now(), Duration::from_secs(28));
+        let start = move |_| {
+            task::<_, (), _>(Ok(wait), async |wait| {
+                tokio::time::sleep(wait).await;
+                Err(ApiError::unavailable("busy", ""))
+            })
+        };
+        assert_eq!(collect(40, MOST_AT_ONCE, start, |_, _| Ok(())).await.unwrap_err().code, "busy");
+        assert_eq!(began.elapsed(), wait);
     }
 
     #[tokio::test(start_paused = true)]
