@@ -107,13 +107,25 @@ impl Chat {
         let (mut chat, wedge) = self.with_controls_parted(model);
         let mark = String::from_iter(wedge.chars().rev());
         chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
-        let (text, format) = chat.prompt_text(&model.chat_template())?;
-        let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
-            reason: "its template leaves out the earlier answer".into(),
-        })?;
+        let after_mark = |chat: &Chat| {
+            let (text, format) = chat.prompt_text(&model.chat_template())?;
+            let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
+                reason: "its template leaves out the earlier answer".into(),
+            })?;
+            Ok::<_, InputError>((rest.to_owned(), format))
+        };
+        let (mut rest, mut format) = after_mark(&chat)?;
+        // Some templates move every system message to the start.
+        if let [_, _, system, question] = &mut chat.messages[..]
+            && !rest.contains(system.content.trim())
+        {
+            question.content = format!("{}\n\n{}", system.content, question.content);
+            chat.messages.remove(2);
+            (rest, format) = after_mark(&chat)?;
+        }
         let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
         let answered = &earlier[..earlier.len() - usize::from(has_ended)];
-        Ok(([answered, &model.text().parted_tokens(rest, &wedge, model.most_tokens())?].concat(), format))
+        Ok(([answered, &model.text().parted_tokens(&rest, &wedge, model.most_tokens())?].concat(), format))
     }
 
     fn prompt_by(

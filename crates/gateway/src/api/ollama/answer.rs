@@ -1,13 +1,14 @@
 //! The answers of `/api/chat` and `/api/generate`, which differ only in where their text goes.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
-use relay_model::{Parts, unquote_arguments};
+use relay_model::{Model, Parts, unquote_arguments};
 use serde_json::{Value, json};
 
 use crate::api::Fields;
@@ -26,7 +27,7 @@ pub struct Answering<const IS_CHAT: bool> {
     first_token: Option<Instant>,
     so_far: Piece,
     /// Kept only if the answer has a `context`.
-    prompt: Option<Vec<u32>>,
+    prompt: Option<(Vec<u32>, Arc<Model>)>,
 }
 
 pub struct Line(Value);
@@ -49,7 +50,7 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {
         let has_context = super::has_context(fields, IS_CHAT);
         let order = super::read_order(fields, served, IS_CHAT)?;
-        let prompt = has_context.then(|| order.prompts[0].clone());
+        let prompt = has_context.then(|| (order.prompts[0].clone(), served.model.clone()));
         Ok((order, Answering { prompt, ..Answering::new(served, id) }))
     }
 
@@ -148,11 +149,25 @@ impl<const IS_CHAT: bool> Answering<IS_CHAT> {
             "eval_count": end.usage.generated, "eval_duration": generating.as_nanos() as u64,
         });
         counts.as_object().into_iter().flatten().for_each(|(name, value)| json[name] = value.clone());
-        if let Some(prompt) = &self.prompt {
-            json["context"] =
-                prompt.iter().copied().chain(self.so_far.tokens.iter().map(|token| token.id)).collect();
+        if let Some((prompt, model)) = &self.prompt {
+            let mut answer = Vec::from_iter(self.so_far.tokens.iter().map(|token| token.id));
+            if let Finish::Stopped(stop) = &end.finish {
+                cut_before(stop, &mut answer, model);
+            }
+            json["context"] = prompt.iter().copied().chain(answer).collect();
         }
         add_proof(&mut json, &self.so_far);
         json
+    }
+}
+
+/// Drops the tokens from the last `stop` on. One that also has some of the answer stays.
+fn cut_before(stop: &str, answer: &mut Vec<u32>, model: &Model) {
+    let mut end = Vec::new();
+    for index in (0..answer.len()).rev().take(stop.len()) {
+        end.splice(..0, model.token_spelling(answer[index]));
+        if let Some(at) = end.windows(stop.len()).position(|it| it == stop.as_bytes()) {
+            return answer.truncate(index + usize::from(!end[..at].trim_ascii().is_empty()));
+        }
     }
 }

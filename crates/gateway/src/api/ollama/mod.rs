@@ -27,9 +27,6 @@ use crate::session::Caller;
 const IDLE_OPTIONS: &str = "num_ctx num_batch num_gpu main_gpu num_thread num_keep low_vram f16_kv use_mmap use_mlock numa \
                             num_gqa logits_all vocab_only embedding_only mirostat_tau mirostat_eta";
 
-/// So many bytes of a `context` are searched for the system message. A few tokens can spell a great many.
-const MOST_SEARCHED: usize = 2 << 20;
-
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/api/chat", post(create::<true>))
@@ -85,12 +82,7 @@ fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Ord
         let prompt = Prompt::Text(fields.require("prompt")?).encode(&served.model, "prompt", add_start)?;
         order::for_prompt(fields, served, (&chat, "prompt"), (prompt, AnswerFormat::default()), limit)?
     } else {
-        // Programs repeat their system message at each turn.
-        let said = Vec::from_iter(
-            context.iter().flat_map(|&token| served.model.token_bytes(token)).take(MOST_SEARCHED),
-        );
-        let said = String::from_utf8_lossy(&said);
-        let system = fields.take::<String>("system")?.filter(|text| !said.contains(text.trim()));
+        let system = fields.take::<String>("system")?.filter(|text| !text.trim().is_empty());
         chat.messages.extend(system.map(|text| ChatMessage::new("system", text)));
         chat.messages.push(ChatMessage::new("user", fields.require::<String>("prompt")?));
         let prompt = if context.is_empty() {
