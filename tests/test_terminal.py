@@ -169,3 +169,17 @@ def test_a_chat_answers_every_line_that_is_typed_ahead_and_outlasts_a_stray_byte
     terminal.type(" au lait\r")
     terminal.until("(?s)>>> caf\ufffd au lait\n.*>>>$")
     assert terminal.text().count("cut short") == 4
+
+
+def test_what_is_typed_or_pasted_during_an_answer_is_asked_whole(swarm, request, tmp_path, monkeypatch):
+    swarm.serve("0..8", "--step-ms 20")
+    monkeypatch.setitem(ENVIRONMENT, "XDG_CACHE_HOME", str(tmp_path))
+    terminal = Terminal("chat", "--join", swarm.join, "--max-tokens", "20", "--draft", "none")
+    request.addfinalizer(terminal.kill)
+    terminal.until(">>>$")
+    terminal.type("one\r")
+    terminal.until(r"(?s)>>> one\n.*\S")
+    paste = "word " * 1000 + "\rEND"
+    terminal.type(f"caf\xe9\x7fe\r\x1b[200~{paste}\x1b[201~\r")
+    terminal.until("(?s)END\n.*>>>$")
+    assert (tmp_path / "relay/chat-history").read_text().splitlines()[1:] == ["one", "cafe", paste.replace("\r", "\\n")]

@@ -74,6 +74,8 @@ async fn converse(
             "/help" => output.note(HELP),
             "/clear" => conversation = Conversation::new(args.system.as_deref()),
             question => {
+                #[cfg(unix)]
+                let _typed = crate::type_ahead::TypeAhead::keep();
                 let mut next = conversation.clone();
                 match answer(
                     client,

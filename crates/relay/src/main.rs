@@ -30,6 +30,8 @@ mod swarm;
 mod system;
 mod text_files;
 mod transcript;
+#[cfg(unix)]
+mod type_ahead;
 mod up;
 mod verify_flags;
 mod watch;
