@@ -12,6 +12,8 @@ pub(crate) struct CallFormat {
     /// Whether each name is followed by a colon and the call's number, as Kimi's are.
     pub is_numbered: bool,
     pub middle: String,
+    /// Whether an `"id"` may follow the arguments. Mistral's templates write one, and its models mostly do not.
+    pub may_have_id: bool,
     /// `None` if the arguments are a JSON object.
     pub tags: Option<ArgumentTags>,
     /// `None` if a turn can hold only one call.
@@ -62,12 +64,16 @@ pub(crate) enum Support {
 }
 
 impl CallFormat {
+    /// Llama 3.1 may put this before a call, though its template does not.
+    pub const PYTHON_TAG: &str = "<|python_tag|>";
+
     /// The format of Hermes and Qwen, which we teach to models whose templates have none that we can read.
     pub fn generic() -> CallFormat {
         let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
         CallFormat {
             open: open.into(),
             is_numbered: false,
+            may_have_id: false,
             middle: "\", \"arguments\": ".into(),
             tags: None,
             between: Some(format!("{close}\n{open}")),
@@ -111,10 +117,20 @@ impl CallFormat {
         [self.open.clone()].into_iter().chain(typed).chain(own).collect()
     }
 
-    /// All that stands before the arguments of a call with no marker. Any less could begin an ordinary JSON answer.
-    pub fn bare_heads(&self, name: &str) -> Vec<String> {
-        let spaced = self.openings().into_iter().map(|opening| opening + name + &self.middle);
-        spaced.flat_map(|head| [head.replace(' ', ""), head]).collect()
+    /// What may stand before the name of a call with no marker, and what between that and its arguments. Any less than all three could
+    /// begin an ordinary JSON answer.
+    pub fn around_bare_name(&self) -> [Vec<String>; 2] {
+        let spacings = |json: String| {
+            let indented =
+                |by: &str| json.replace('{', &format!("{{\n{by}")).replace(", ", &format!(",\n{by}"));
+            [json.replace(' ', ""), indented("  "), indented("    "), json]
+        };
+        let openings = self.openings().into_iter().flat_map(spacings);
+        let middles = [self.middle.clone(), self.middle.replace("parameters", "arguments")];
+        [
+            openings.flat_map(|opening| [Self::PYTHON_TAG.to_owned() + &opening, opening]).collect(),
+            middles.into_iter().flat_map(spacings).collect(),
+        ]
     }
 
     /// Whether `text` is part of what stands around names and arguments.
@@ -126,6 +142,7 @@ impl CallFormat {
             .chain(&self.own_marker)
             .chain(tags)
             .any(|part| part.contains(text))
+            || self.marker().is_none() && text == Self::PYTHON_TAG
     }
 
     /// Rewrites a conversation for a template that knows no tools. Calls become the assistant's text, and results

@@ -55,6 +55,7 @@ pub(super) fn call_format() -> CallFormat {
     CallFormat {
         open,
         is_numbered: false,
+        may_have_id: false,
         middle,
         tags: None,
         between: None,

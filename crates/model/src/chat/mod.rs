@@ -203,6 +203,17 @@ impl Chat {
         };
         let thoughts = ThoughtFormat::of_template(template);
         let calls = self.call_format(template, thoughts);
+        let begun_text =
+            begun.and_then(|it| thoughts.split(it).1).filter(|_| self.callable_tools().next().is_some());
+        if calls
+            .iter()
+            .flat_map(CallFormat::markers)
+            .any(|marker| begun_text.is_some_and(|it| it.contains(marker)))
+        {
+            return refusal(
+                "a call cannot be continued from the assistant's last message; ask for one by `tool_choice`",
+            );
+        }
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
         let renderer = Renderer {
             chat: self,

@@ -92,10 +92,11 @@ impl Probe<'_> {
         is_usable.then(|| CallFormat {
             open: open.trim_start().into(),
             is_numbered: after_number.is_some(),
-            middle: after_number.unwrap_or(middle).into(),
+            middle: without_id(after_number.unwrap_or(middle)).into(),
+            may_have_id: without_id(close) != close,
             tags: None,
-            between: between.map(Into::into),
-            close: close.into(),
+            between: between.map(|it| without_id(it).into()),
+            close: without_id(close).into(),
             support: support(self.shape),
             own_marker: None,
             is_pythonic: false,
@@ -180,6 +181,13 @@ impl Probe<'_> {
         variables.insert("add_generation_prompt".into(), false.into());
         self.template.render(variables, self.shape, 0).ok().filter(|text| text.len() <= LONGEST_TEXT)
     }
+}
+
+/// What follows the id with which `text` begins, if it does. The ids are ours, so no model knows them.
+fn without_id(text: &str) -> &str {
+    let after_key = text.strip_prefix(r#", "id": "call0"#).and_then(|rest| Some(rest.split_once('"')?.1));
+    let after_tag = text.strip_prefix("[CALL_ID]call0").map(|rest| rest.trim_start_matches(char::is_numeric));
+    after_key.or(after_tag).unwrap_or(text)
 }
 
 /// What comes before and after the made-up arguments, however they are spaced.

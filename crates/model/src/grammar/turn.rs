@@ -73,9 +73,11 @@ fn body_rules(
             any_of(&calls.markers())
         ),
         None => {
-            let heads =
-                chat.tools.iter().chain(&chat.loaded_tools).flat_map(|tool| calls.bare_heads(&tool.name));
-            format!("WORDS: TEXT & ~({any_gap} {} TEXT)\n", markup.any_of(&Vec::from_iter(heads)))
+            let names = Vec::from_iter(chat.tools.iter().chain(&chat.loaded_tools).map(|tool| &tool.name));
+            let ([before, after], names) =
+                (calls.around_bare_name().map(|it| markup.any_of(&it)), any_of(&names));
+            let tag = markup.literal(CallFormat::PYTHON_TAG);
+            format!("WORDS: TEXT & ~({any_gap} {before} {names} {after} TEXT) & ~(TEXT {tag} TEXT)\n")
         }
     };
     let Some(calls) = &format.calls else {
@@ -100,12 +102,16 @@ fn body_rules(
             format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
         }
         (None, None) => {
+            let [before, after] = calls.around_bare_name().map(|it| markup.any_of(&it));
             let head = |(index, name): (_, &String)| {
-                format!("HEAD_{index}: {gap} {}\n", markup.any_of(&calls.bare_heads(name)))
+                format!("HEAD_{index}: {gap} BEFORE_NAME {} AFTER_NAME\n", markup.literal(name))
             };
             let heads = String::from_iter(ending.tools.iter().enumerate().map(head));
             let first = each_tool(ending, |index, _| format!("HEAD_{index}"));
-            format!("body: WORDS | ({first}) after_call\n{heads}{}", words(calls))
+            format!(
+                "body: WORDS | ({first}) after_call\nBEFORE_NAME: {before}\nAFTER_NAME: {after}\n{heads}{}",
+                words(calls)
+            )
         }
     };
     Ok(body + &calls_rules(calls, ending, markup))
@@ -121,9 +127,11 @@ fn calls_rules(format: &CallFormat, ending: &Ending, markup: Markup<'_>) -> Stri
         format!("HEADER_{index}: {} {number} {}\n", markup.literal(name), markup.literal(&format.middle))
     };
     let headers: String = ending.tools.iter().enumerate().map(header).collect();
+    let id = if format.may_have_id { r#"/, ?"id": ?"[0-9A-Za-z_-]{1,64}"/?"# } else { "" };
+    let blank = if format.marker().is_none() && between.is_none() { "BLANK?" } else { "" };
     let call = each_tool(ending, |index, _| format!("HEADER_{index}"));
     format!(
-        "calls: call after_call\nafter_call: {more} {} \"\"\ncall: {call}\n{headers}",
+        "calls: call after_call\nafter_call: {more} {blank} {} \"\"\ncall: ({call}) {id}\n{headers}",
         markup.literal(&format.close)
     )
 }

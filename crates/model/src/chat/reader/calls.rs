@@ -65,7 +65,12 @@ impl CallReader {
             State::Object(scanner) => {
                 unread.move_json(|more| scanner.end_of_value(more), &mut arguments).map(|()| State::AfterCall)
             }
-            State::AfterCall => unread.skip(calls.between.as_slice()).map(|_| State::Name),
+            State::AfterCall => {
+                if calls.may_have_id {
+                    unread.take_whole(&["}"])?;
+                }
+                unread.skip(calls.between.as_slice()).map(|_| State::Name)
+            }
             _ => self.step_in_tags(format, calls.tags.as_ref()?, unread, &mut arguments),
         };
         parts.add_arguments(arguments);

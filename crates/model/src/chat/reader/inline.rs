@@ -109,12 +109,12 @@ impl InlineReader {
         unread: &mut Unread,
         parts: &mut Parts,
     ) -> Option<InlineReader> {
-        unread.is_at(&Vec::from_iter(format.tool_names().flat_map(|name| calls.bare_heads(name))))?;
-        let Some(name) = format.tool_names().find(|name| unread.skip(&calls.bare_heads(name)).is_some())
-        else {
+        let ([openings, middles], names) =
+            (calls.around_bare_name(), Vec::from_iter(format.tool_names().map(String::from)));
+        let Some(taken) = unread.skip_in_turn(&[&openings, &names, &middles])? else {
             return Some(Self::OnlyText);
         };
-        parts.calls.push(CallPiece::Begin(name.into()));
+        parts.calls.push(CallPiece::Begin(names[taken[1]].clone()));
         Some(Self::Calls(CallReader::after_head()))
     }
 }

@@ -26,6 +26,22 @@ impl Unread {
         Some(index)
     }
 
+    /// Drops one of each of the `parts` if they come next in turn, and gives their indices. The outer `None` says that it is too early to tell.
+    pub fn skip_in_turn(&mut self, parts: &[&[String]]) -> Option<Option<Vec<usize>>> {
+        let (mut ways, mut is_early) = (vec![(self.0.as_str(), Vec::new())], false);
+        for texts in parts {
+            for (rest, taken) in std::mem::take(&mut ways) {
+                for (index, text) in texts.iter().enumerate() {
+                    is_early |= text.starts_with(rest);
+                    ways.extend(rest.strip_prefix(text).map(|rest| (rest, [&taken[..], &[index]].concat())));
+                }
+            }
+        }
+        let Some((rest, taken)) = ways.pop() else { return (!is_early).then_some(None) };
+        self.0.drain(..self.0.len() - rest.len());
+        Some(Some(taken))
+    }
+
     /// Drops line breaks. `None` until something else has come.
     pub fn skip_line_breaks(&mut self) -> Option<()> {
         self.0.drain(..self.0.len() - self.0.trim_start_matches('\n').len());

@@ -6,6 +6,7 @@ mod key_order;
 mod quotations;
 mod spellings;
 mod turns;
+mod wrappers;
 
 use super::*;
 use crate::{AnswerReader, ModelSpec, Parts, export};
