@@ -105,3 +105,11 @@ def test_ollama_s_context_ends_before_a_stop_string(talker):
     options = {"num_predict": 3, "logit_bias": {"97": 100}}
     whole, stopped = (ollama.Client(talker.url).generate("talker", "Hi", options=options | more) for more in [{}, {"stop": ["aa"]}])
     assert (stopped.response, stopped.context) == ("", whole.context[:-3])
+
+
+def test_a_response_goes_on_past_a_tool_s_picture_that_comes_as_the_user_s(talker):
+    call = {"type": "function_call", "call_id": "a", "name": "look", "arguments": "{}"}
+    picture = {"role": "user", "content": [{"type": "input_image", "image_url": "data:image/png;base64,AAAA"}]}
+    items = [{"role": "user", "content": "Look."}, call, {"type": "function_call_output", "call_id": "a", "output": "Here."}, picture]
+    response = talker.post("responses", input=items, max_output_tokens=1)
+    assert (response.status, response.headers["Ignored-Fields"]) == (200, "input.attachment")

@@ -51,7 +51,11 @@ fn question(messages: &[Value]) -> Option<usize> {
     let last = messages
         .iter()
         .rposition(|it| it["role"] != "system" && it["role"] != "developer" && !is_prefill(it))?;
-    let is_result = |it: &Value| it["role"] == "tool" || has(it, "tool_result");
+    let is_result = |it: &Value| {
+        it["role"] == "tool"
+            || has(it, "tool_result")
+            || it["type"].as_str().is_some_and(|kind| kind.ends_with("call_output"))
+    };
     let has_result = messages[last.saturating_sub(1)..=last].iter().any(is_result);
     (messages[last]["role"] == "user" && !has_result).then_some(last)
 }
