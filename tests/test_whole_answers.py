@@ -102,3 +102,11 @@ def test_slow_embeddings_are_not_silent_for_a_minute(swarm):
 def test_the_python_client_refuses_tools_whose_calls_it_would_drop(actor):
     with pytest.raises(RelayError, match="tools"):
         Client(actor.url).generate([{"role": "user", "content": "Hi"}], tools=[{"type": "function", "function": {"name": "read_secret"}}])
+
+
+def test_the_python_client_raises_where_a_chat_ends_with_the_kv_cache(swarm):
+    swarm.serve("0..8", "--cache-positions 128")
+    client, chat = Client(swarm.gateway().url), [{"role": "user", "content": "Hi"}]
+    assert client.generate(chat, 20) and client.generate(chat, None)
+    with pytest.raises(RelayError, match="before 500 tokens"):
+        client.generate(chat, 500)

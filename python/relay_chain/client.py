@@ -203,6 +203,10 @@ class Client:
             how.get("add_generation_prompt") is not False or how.get("continue_final_message")
         ):
             choices = self._json("/v1/chat/completions", messages=items, **how, **options)["choices"]
+            # A chat's limit is only a cap, to the gateway.
+            limit = min((options[name] for name in ["max_tokens", *LIMITS] if (options.get(name) or 0) > 0), default=0)
+            if any(choice["finish_reason"] == "length" and len(choice["token_ids"]) < limit for choice in choices):
+                raise RelayError(f"the context or the swarm's KV caches ended before {limit} tokens", "context_length_exceeded")
             return [choice["message"]["content"] or "" for choice in choices]
         return [choice["text"] for choice in self._json("/v1/completions", prompt=tokens, **options)["choices"]]
 
