@@ -102,7 +102,14 @@ impl InTags<'_> {
             // Models sometimes leave out the line break before the tag.
             let ended = match strings == Terminal::any_text() {
                 true => strings.then(Terminal::exactly(close.trim())),
-                false => strings.but(containing(close.trim())).then(Terminal::exactly(end)),
+                false => {
+                    let strings = strings.but(containing(close.trim()));
+                    // The reader takes a last line break for the tag's.
+                    let blank = Terminal::exactly(&end[..end.len() - close.trim().len()]);
+                    let unbroken = strings.clone().but(Terminal::any_text().then(blank));
+                    let hasty = (end != close.trim()).then(|| unbroken.then(Terminal::exactly(close.trim())));
+                    Terminal::AnyOf([strings.then(Terminal::exactly(end))].into_iter().chain(hasty).collect())
+                }
             };
             if !ended.is_empty() {
                 texts.push(writer.terminal(&ended)?);

@@ -51,3 +51,16 @@ fn a_call_that_the_caller_has_begun_is_refused() {
     request["continue_final_message"] = true.into();
     assert!(chat(&request).prompt(&qwen3().model).unwrap_err().to_string().contains("tool_choice"));
 }
+
+#[test]
+fn any_string_in_tags_may_lack_the_line_break_before_its_closing_tag() {
+    let call = |text| {
+        format!("<tool_call>\n<function=f>\n<parameter=city>\n{text}</parameter>\n</function>\n</tool_call>")
+    };
+    let coder = qwen3_coder();
+    for bounds in [json!({"type": "string", "minLength": 4}), json!({"enum": ["Oslo", "Oslo S"]})] {
+        let request = with_tools(json!({"properties": {"city": bounds}}));
+        assert_eq!(coder.read(&request, &call("Oslo")), called("", "", &[oslo()]));
+        assert_eq!(coder.read(&request, &call("Osl\n")), None);
+    }
+}
