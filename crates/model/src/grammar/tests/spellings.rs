@@ -136,7 +136,7 @@ fn at_the_edges_of_bounds_and_formats() {
         (json!({"minimum": 0}), "0 -0.0 2.5e-05 6.02e23 12345E2", "-1e-7 -1"),
         (json!({"exclusiveMinimum": 1, "maximum": 1.5, "multipleOf": 0.25}), "1.25 1.50", "1 1.0 1.3 1.75"),
         (json!({"multipleOf": 0.01}), "19.99 19.990 1e-2 1.999e1", "19.999 1e-3"),
-        (json!({"type": "integer"}), "5 5.0 2.5e6 1e+16", "5.5 2.55e1 1e-1"),
+        (json!({"type": "integer"}), "5 5.0 2.5e6 1e+16 -0.0", "5.5 2.55e1 1e-1"),
         (
             string("date"),
             r#""2024-02-29" "2000-02-29""#,
