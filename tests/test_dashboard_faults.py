@@ -224,3 +224,15 @@ def test_no_chart_covers_its_tile_s_details(actor, page):
     type_in(open_chat(page, actor.url), "one")
     [chart], [details] = boxes(page, "#rate svg"), boxes(page, "#rate small")
     assert chart["bottom"] <= details["top"]
+
+
+def test_a_question_that_is_entered_while_the_page_connects_joins_no_unseen_conversation(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    held = []
+    page.route("**/swarm", lambda call: held.append(call))
+    with page.expect_request("**/swarm"):
+        page.reload()
+    page.get_by_label("Prompt").fill("two")
+    page.get_by_label("Prompt").press("Enter")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator(".question")).to_have_text(["two"])

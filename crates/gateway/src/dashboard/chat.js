@@ -27,15 +27,21 @@ addEventListener("pagehide", () => {
   sessionStorage.removeItem("draft");
   if (form.prompt.value) sessionStorage.setItem("draft", form.prompt.value);
 });
+form.prompt.onkeydown = (event) => {
+  // A phone's keyboard has no other way to start a new line.
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(hover: none)").matches) return;
+  event.preventDefault();
+  if (!running) form.requestSubmit();
+};
 
-/** Makes the prompt box work. `Run` says what `page` is. */
-export function offerChat(picture, callbacks) {
+/** Makes the prompt box work. `Run` says what `page` is. A question that `isAsked` already belongs to no earlier conversation. */
+export function offerChat(picture, callbacks, isAsked) {
   [model, page] = [picture.model, callbacks];
   document.body.classList.toggle("chats", model.chats);
   $("#sabotage").hidden = !page.kill;
   if (model.chats) {
     write($("#try h2"), "Chat");
-    chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
+    if (!isAsked) chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
     if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
@@ -66,12 +72,6 @@ export function offerChat(picture, callbacks) {
     // Random weights hold no conversation, so each of their runs stands alone.
     ask(form.prompt.value, model.chats ? chat.messages.length : 0);
     if (model.chats) form.prompt.value = "";
-  };
-  form.prompt.onkeydown = (event) => {
-    // A phone's keyboard has no other way to start a new line.
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(hover: none)").matches) return;
-    event.preventDefault();
-    if (!running) form.requestSubmit();
   };
   history.watch((theirs) => {
     const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;

@@ -25,7 +25,7 @@ async function poll() {
     // Only the gateway can search the peers that it does not list.
     const sought = picture?.unlisted && encodeURIComponent($("#filter").value.trim());
     const next = await (await call(sought ? `swarm/find=${sought}` : "swarm")).json();
-    if (!picture) offerChat(next, { redraw: draw, name, kill: next.has_buttons && kill });
+    if (!picture) offerChat(next, { redraw: draw, name, kill: next.has_buttons && kill }, isAsked);
     picture = next;
     $("#login").hidden = true;
     document.body.classList.remove("offline");
