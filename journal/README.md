@@ -91,6 +91,7 @@ Read these first, in this order.
 | --- | --- |
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
+| [router-ties](router-ties.md) | models with experts differ from transformers only at near ties in the router |
 | [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; why GLM-5.2 is refused |
 | [recurrent-state](recurrent-state.md) | Qwen3.5's state is a log that only grows, so it can be cut back anywhere; what that costs |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
