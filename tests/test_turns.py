@@ -54,11 +54,12 @@ def test_a_key_s_spare_sessions_make_way_within_its_limit(gateway):
 
 def test_a_short_chat_with_no_limit_is_a_small_request(gateway):
     chat = {"messages": [{"role": "user", "content": "Hi"}], "logit_bias": {97: 100}, "stop": "a", "model": MODEL}
-    with ThreadPoolExecutor() as pool, ask(gateway, "a", max_tokens=500, stream=True):
+    with ThreadPoolExecutor() as pool, ask(gateway, "a", prompt=[7] * 500, max_tokens=300, stream=True):
         try:
             large = pool.submit(ask, gateway, "b", prompt=[5] * 1600)
             until(lambda: of_bob(gateway).open_sessions)
             time.sleep(2)
-            assert gateway.openai.with_options(api_key="c").chat.completions.create(**chat).usage.completion_tokens == 1 and not large.done()
+            assert gateway.openai.with_options(api_key="c").chat.completions.create(**chat).usage.completion_tokens == 1
+            assert not large.done() and of_bob(gateway).sessions == 0
         finally:
             gateway.kill()
