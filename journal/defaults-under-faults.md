@@ -1,27 +1,32 @@
 # Swarms at their defaults, checked against the promises
 
-An independent test recorded what clients of 9d86995d sent and got: 11 runs of real processes, 1,588 sessions, 152,470 tokens and 274 kills, stops, pauses, slowdowns and cuts.
-Nine swarms were public. They had one to four holders of a block, unequal caches, follow-ups, long prompts and thin uplinks. Its checker caught 8 of 8 forged records.
+An independent test recorded what clients of efa3a492 sent and got: 33 runs of real processes, 4,351 sessions, 565,706 tokens and 1,006 kills, stops, pauses, cuts and lies.
+Thirty swarms were public. They had unequal caches, answers with no limit, follow-ups, slow readers and drafting models. Its checker caught 8 of 8 forged records.
 The machine was shared with other work.
 
-| promise | checked | broke |
+| promise | checked | broke under load |
 | --- | --- | --- |
-| exact tokens | 888 answers | 0 |
-| whole, with the digest | 691 | 0 |
-| no session fails | 888 | 0 |
-| 10 s | 151,779 waits | 20: 18 with [one live holder](bugs/verifying-an-unusable-holder-counts-as-a-witness.md), 1 in a replay, 1 in full caches |
-| a notice within 5 s | 90 waits | 0 |
-| no newcomer passes a starving session | 14 notices | 0 |
-| true reasons for stalls | 303 | 0 |
-| true refusals, other than `busy` | 73 | 5: 4 with one live holder, 1 unexplained |
-| a token or a refusal in 30 s | 1,588 | 0 |
-| no move makes a hole | 5 moves | 0 |
-| witnesses, and no false liar | 695 answers | 0 |
-| `unverified` is true | 29 | 0 |
-| `Retry-After`, token counts and exit codes | 520, 649 and 97 | 0 |
-| no node dies by itself | 339 processes | 0 |
+| exact tokens | 2,341 answers | 8, all through a liar's blocks that were named as unverified |
+| whole, with the digest | 1,804 | 2, likewise |
+| no session fails | 2,341 | 0, besides 4 that were rightly not to be trusted |
+| 10 s | 563,902 waits | 27: 22 with one honest holder beside a liar, 5 in small or full caches |
+| a notice within 5 s | 390 waits | 0 |
+| no newcomer passes a starving session | 92 notices | 0 |
+| true reasons for stalls | 564 | 5 said that a holder was lacking |
+| true refusals, other than `busy` | 28 | 10, in full swarms after a cut or a crash |
+| a token or a refusal in 30 s | 4,351 | 0 |
+| no move makes a hole | 4 moves | 0 |
+| routes, witnesses, and no false liar | 5,155, 1,870 and 233 | 0 |
+| `unverified` is true | 690 | 3, after the client's own cut |
+| statuses, token counts and exit codes | 1,759, 1,754 and 99 | 0 |
+| no node dies by itself | 742 processes | 0 |
+| memory and descriptors stay level | 39 minutes | 0 |
 
-It did not judge the 504 refusals as `busy`, nor whether `capacity` was true. Shards were not reached.
+It did not judge the 1,784 refusals as `busy`, and did not reach verifying across shards. Its aimed scripts found eleven more bugs, all in how an answer goes on
+with one holder of a block. Their entries' names begin with `verifying-`.
+
+A like test of 9d86995d had 152,470 tokens and 274 faults. It found no wrong token, 20 waits of over 10 s and 5 false refusals, nearly all with
+[one live holder](bugs/verifying-an-unusable-holder-counts-as-a-witness.md).
 
 ## Open, and still without a test
 
