@@ -45,7 +45,6 @@ def expect_no_wait_for_room(answers, length):
                 raise Starved
 
 
-@pytest.mark.xfail(strict=True, raises=Starved, reason="journal/bugs/admission-follow-ups-take-the-room-for-repairs.md")
 def test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three(swarm):
     peers = [swarm.serve("0..8", "--cache-positions 8192 --step-ms 12") for _ in range(3)]
     gateway, prompts = swarm.gateway("--draft none"), [[number] * 1000 for number in range(18)]

@@ -1,15 +1,17 @@
-# Follow-ups take the room that is kept for repairs
+# Follow-ups took the room that is kept for repairs
 
-**Status:** open (admission)
+**Status:** fixed
 
 **Found by** an independent test of swarms at their defaults.
 
 **How it showed.** Three equal holders let in 13 follow-ups, where they take 9 new prompts of that length. After one was killed, three answers waited 47 to 49 s.
 
-**Cause.** By reading: `server/admission.rs` lets a continued session fill all but 4% of a peer, and does not count its place.
+**Cause.** `server/admission.rs` let a continued session fill all but 4% of a peer, and did not count its place, since its pages were there anyway. But a repair can evict a retained turn, and not a running one.
 
-**Tried.** Nothing yet. Running follow-ups should count against the reserve, and one that does not fit should wait with its pages kept.
+**Fix.** A follow-up must leave the KV cache and the places that a lost holder's sessions would fill, as any newcomer must. It may still use the part of the reserve that only leaves time for replays,
+because sending it away would itself cost a replay. A peer that refuses it keeps its pages.
 
-**Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_known_waits.py`, which is expected to fail.
+**Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_known_waits.py`, and
+`a_conversation_s_next_turn_leaves_the_room_that_a_lost_holder_s_sessions_would_fill` in `server/admission.rs`.
 
-**Known issue.** In a swarm that is full of conversations, follow-ups take the room that is kept for repairs. After a loss some answers then wait until others end.
+**Cost.** A follow-up whose peer is full goes to another holder, which must compute its history, or is refused.

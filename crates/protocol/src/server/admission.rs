@@ -23,6 +23,8 @@ const BEARABLE_QUEUE: f32 = 2.0;
 pub(super) struct Admission {
     capacity: u32,
     pub reserve_share: f32,
+    /// See [`Reserve::cache_share`](super::reserve::Reserve::cache_share).
+    pub cache_reserve_share: f32,
     pub places: Places,
     /// The highest rank first.
     starving: Vec<Waiter>,
@@ -59,7 +61,13 @@ impl Applicant {
 
 impl Admission {
     pub fn new(capacity: u32) -> Admission {
-        Admission { capacity, reserve_share: LEAST_RESERVE, places: Places::default(), starving: Vec::new() }
+        Admission {
+            capacity,
+            reserve_share: LEAST_RESERVE,
+            cache_reserve_share: LEAST_RESERVE,
+            places: Places::default(),
+            starving: Vec::new(),
+        }
     }
 
     pub fn check<K: Copy + Ord + std::hash::Hash>(
@@ -75,11 +83,12 @@ impl Admission {
         let older = waiting()
             .map(|it| it.demand)
             .filter(|it| it.rank > demand.rank && it.expected_length <= self.capacity);
+        // Sending a follow-up away would cost a replay, and so leave no more time for those of a repair.
+        let reserve_share =
+            if applicant.is_continued { self.cache_reserve_share } else { self.reserve_share };
         let kept = match is_repair {
             true => older.map(|it| u64::from(it.expected_length)).sum(),
-            // Sending it away would free little room, and cost a replay.
-            false if applicant.is_continued => self.least_reserve(),
-            false => self.reserve(),
+            false => (reserve_share * self.capacity as f32) as u64,
         };
         let growth = Growth::from(demand);
         // A claim of a row or two takes a whole page, and so would be a cheap way to push a stalled session out.
@@ -88,12 +97,13 @@ impl Admission {
         let fits = |(block, used): (u16, u64), lately_used: u64| match is_repair {
             // Alone, a session leaves nobody short, so it may take the reserve too.
             false if used <= length => used <= cache,
-            false if !applicant.is_continued => {
-                let (reserve_share, most) = (self.reserve_share, used.max(lately_used + length));
+            false => {
+                // What has lately been in use includes a follow-up's own last turn.
+                let most = used.max(lately_used + if applicant.is_continued { 0 } else { length });
                 let own = Prospect { block, cache, used: most, reserve_share, length };
                 used + kept <= cache && self.places.suffice(own)
             }
-            _ => used + kept <= cache,
+            true => used + kept <= cache,
         };
         let full_blocks = |unstarted| {
             let ignore = Ignore { stalled_below: if may_displace { demand.rank } else { 0 }, unstarted };
@@ -228,6 +238,13 @@ mod tests {
             admission.check(&KvStore::<u8>::new(2, 1000), &applicant(Class::Prefill, 1000, 0)),
             Ok(())
         );
+    }
+
+    #[test]
+    fn a_conversation_s_next_turn_leaves_the_room_that_a_lost_holder_s_sessions_would_fill() {
+        let admission = Admission { reserve_share: 0.35, cache_reserve_share: 0.2, ..Admission::new(1000) };
+        let turn = Applicant { is_continued: true, ..applicant(Class::Prefill, 400, 0) };
+        assert_eq!(admission.check(&half_full(500), &turn), Err(Refusal::Full(ALL)));
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub(super) const ENOUGH_PROVEN: usize = 4;
 /// What a peer keeps free.
 pub(super) struct Reserve {
     pub share: f32,
+    /// The part of it that the lost holder's sessions would fill. The rest leaves time for their replays.
+    pub cache_share: f32,
     /// Whether the share might change if more holders proved their blocks.
     pub wants_proofs: bool,
 }
@@ -41,12 +43,15 @@ impl Reserve {
         swarm_fullness: f32,
     ) -> Reserve {
         let claimed = reserve_share(own, holders, position_bytes, swarm_fullness);
+        let for_block = |block| for_cache(&holders_of(block, holders));
+        let cache_share = own.span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max);
         if claimed <= MOST_ON_HEARSAY {
-            return Reserve { share: claimed, wants_proofs: false };
+            return Reserve { share: claimed, cache_share, wants_proofs: false };
         }
         let believed = reserve_share(own, proven, position_bytes, swarm_fullness).max(MOST_ON_HEARSAY);
         Reserve {
             share: claimed.min(believed),
+            cache_share: cache_share.min(believed),
             wants_proofs: believed < claimed || proven.len() <= ENOUGH_PROVEN,
         }
     }
@@ -55,10 +60,14 @@ impl Reserve {
 /// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
 fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32, swarm_fullness: f32) -> f32 {
     let for_block = |block| {
-        let all: Vec<&Advert> = holders.iter().copied().filter(|it| it.span.contains(block)).collect();
+        let all = holders_of(block, holders);
         for_cache(&all).max(swarm_fullness * for_replays(&all, position_bytes))
     };
     own.span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max)
+}
+
+fn holders_of<'a>(block: u16, holders: &[&'a Advert]) -> Vec<&'a Advert> {
+    holders.iter().copied().filter(|it| it.span.contains(block)).collect()
 }
 
 fn for_cache(holders: &[&Advert]) -> f32 {
