@@ -11,7 +11,7 @@
 **Fix.** A follow-up must leave the KV cache and the places that a lost holder's sessions would fill, as any newcomer must. It may still use the part of the reserve that only leaves time for replays,
 because sending it away would itself cost a replay. A peer that refuses it keeps its pages.
 
-**Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_known_waits.py`, and
+**Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_kept_room.py`, and
 `a_conversation_s_next_turn_leaves_the_room_that_a_lost_holder_s_sessions_would_fill` in `server/admission.rs`.
 
 **Cost.** A follow-up whose peer is full goes to another holder, which must compute its history, or is refused.

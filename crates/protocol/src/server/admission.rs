@@ -106,7 +106,8 @@ impl Admission {
             true => used + kept <= cache,
         };
         let full_blocks = |unstarted| {
-            let ignore = Ignore { stalled_below: if may_displace { demand.rank } else { 0 }, unstarted };
+            let stalled_below = if may_displace { demand.rank } else { 0 };
+            let ignore = Ignore { stalled_below, unstarted, pauses: !is_repair };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
             let lately_used = if unstarted { 0 } else { self.places.lately_used() };
             let mut full = peaks.filter(|&it| !fits(it, lately_used)).map(|(block, _)| block);

@@ -45,6 +45,8 @@ struct Entry {
     saved_rows: u32,
     grant: Option<Grant>,
     standing: Standing,
+    /// The course that it is expected to take up again, while it stands still.
+    paused: Option<Growth>,
 }
 
 impl Entry {
@@ -95,13 +97,15 @@ pub(super) enum Standing {
     Running { admitted: Reverse<Time>, growth: Growth },
 }
 
-/// Which entries a forecast leaves out.
+/// What a forecast leaves out.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Ignore {
     /// Stalled replicas of a lower rank. Otherwise two half-repaired sessions could each hold what the other lacks.
     pub stalled_below: u64,
     /// Running replicas that have computed nothing yet, and may never.
     pub unstarted: bool,
+    /// That replicas have [paused](KvStore::pause). They then count as if they went on now, and might never end.
+    pub pauses: bool,
 }
 
 /// A replica as a forecast sees it.
@@ -131,8 +135,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     pub fn insert(&mut self, key: K, span: Span, standing: Standing) {
-        let old =
-            self.entries.insert(key, Entry { span, positions: 0, saved_rows: 0, grant: None, standing });
+        let old = self
+            .entries
+            .insert(key, Entry { span, positions: 0, saved_rows: 0, grant: None, standing, paused: None });
         assert!(old.is_none(), "a key names one replica");
     }
 
@@ -198,6 +203,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
         let (span, positions) = (entry.span, entry.positions);
         let old = std::mem::replace(&mut entry.standing, standing);
+        entry.paused = None;
         // A replica keeps no right to room that forecasts have ceased to count.
         match (standing, &mut entry.grant) {
             (Standing::Stalled { .. }, Some(grant)) => grant.suspend(positions),
@@ -207,6 +213,11 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         let charge = i64::from(self.charge(positions));
         self.count_closed(old, span, -charge);
         self.count_closed(standing, span, charge);
+    }
+
+    /// Notes that a replica which stands still may take up this course again. That holds until its standing is next set.
+    pub fn pause(&mut self, key: K, course: Growth) {
+        self.entries.get_mut(&key).expect("only stored replicas change").paused = Some(course);
     }
 
     /// Makes a retained replica the most recently used.
@@ -304,6 +315,15 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             }
         };
         let tenant = |entry: &Entry| match entry.standing {
+            _ if ignore.pauses
+                && let Some(course) = entry.paused =>
+            {
+                Some(growing(
+                    entry.span,
+                    course.length.max(entry.positions),
+                    Growth { lingers: true, ..course },
+                ))
+            }
             Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
             Standing::Running { growth, .. } => {
                 Some(growing(entry.span, growth.length.max(entry.positions), growth))
@@ -450,7 +470,8 @@ mod tests {
     fn a_stalled_session_keeps_its_room_from_all_but_an_older_one() {
         let store = holding(&[(Span::new(0, 1), 600, Standing::Stalled { rank: 5 })]);
         let newcomer = Some(growth(600, 600));
-        let peak = |stalled_below| store.forecast(ALL, newcomer, Ignore { stalled_below, unstarted: false });
+        let peak =
+            |stalled_below| store.forecast(ALL, newcomer, Ignore { stalled_below, ..Ignore::default() });
         assert_eq!([peak(5), peak(6)], [[1200, 600], [600, 600]]);
     }
 }

@@ -12,6 +12,8 @@ use crate::{Role, Time};
 const HOARDING_PENALTY: f32 = 4.0;
 /// How long a peer expects a client that has gone silent to come back from beyond a cut.
 const LONGEST_CUT: Duration = Duration::from_secs(300);
+/// How long an answer may stand still while its client renews it. A gateway gives up a caller that does not read a little sooner.
+const LONGEST_PAUSE: Duration = Duration::from_secs(130);
 
 pub(super) struct Lease {
     /// When the replica was granted its present role.
@@ -23,11 +25,20 @@ pub(super) struct Lease {
     is_live: bool,
     /// It has been found to lapse without ever getting a row.
     has_defaulted: bool,
+    /// Its client's connection ended with no silence before, so that client has stopped, and is neither paused nor cut off.
+    has_hung_up: bool,
 }
 
 impl Lease {
     pub fn new(now: Time) -> Lease {
-        Lease { admitted: now, ends: now + LEASE, progressed: now, is_live: true, has_defaulted: false }
+        Lease {
+            admitted: now,
+            ends: now + LEASE,
+            progressed: now,
+            is_live: true,
+            has_defaulted: false,
+            has_hung_up: false,
+        }
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -49,6 +60,12 @@ impl Lease {
     /// Whether its client has missed a renewal, but may still be only cut off.
     pub fn is_deserted(&self, now: Time) -> bool {
         self.ends < now + LEASE / 2 && now < self.ends + LONGEST_CUT
+    }
+
+    /// Whether it has lapsed, but is still expected to go on.
+    pub fn is_paused(&self, now: Time) -> bool {
+        let patience = if self.has_ended(now) { LEASE } else { LONGEST_PAUSE };
+        !self.is_live && !self.has_hung_up && now - self.progressed < patience
     }
 
     pub fn standing(
@@ -80,7 +97,7 @@ impl Lease {
     }
 
     pub fn renew(&mut self, now: Time) {
-        self.ends = now + LEASE;
+        (self.ends, self.has_hung_up) = (now + LEASE, false);
     }
 
     pub fn on_admitted(&mut self, now: Time, is_believed: bool) {
@@ -110,6 +127,7 @@ impl Lease {
     /// A client that is still there renews its lease as soon as it has dialed again.
     pub fn on_client_lost(&mut self, now: Time) {
         self.ends = self.ends.min(now + LAPSE);
+        self.has_hung_up |= now - self.progressed < LAPSE;
     }
 
     /// Lengthens it by a time for which the peer was frozen.

@@ -168,7 +168,7 @@ impl Table {
 
     /// A replica's claim has changed, or is believed again. It gets as much more as there is room for.
     pub fn on_claim(&mut self, now: Time, id: ReplicaId) {
-        self.store.set_standing(id, self.live[&id].standing(now));
+        note_claim(&mut self.store, now, &self.live[&id]);
         self.store.extend_grant(id);
     }
 
@@ -193,8 +193,15 @@ impl Table {
         while let Some((id, since)) = self.retention.pop_overdue(now) {
             self.store.set_standing(id, Standing::Retained { since });
         }
-        for (&id, replica) in &self.live {
-            self.store.set_standing(id, replica.standing(now));
+        for replica in self.live.values() {
+            note_claim(&mut self.store, now, replica);
         }
+    }
+}
+
+fn note_claim(store: &mut KvStore<ReplicaId>, now: Time, replica: &Replica) {
+    store.set_standing(replica.spec.id, replica.standing(now));
+    if let Some(course) = replica.paused_course(now) {
+        store.pause(replica.spec.id, course);
     }
 }

@@ -8,6 +8,7 @@ use super::Replica;
 use crate::config::transfer_ms;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{FASTEST_OWED_PACE, LAPSE};
+use crate::server::grant::Growth;
 use crate::server::kv_store::Standing;
 use crate::server::load::{StepKind, Steps};
 use crate::server::out::Out;
@@ -48,8 +49,21 @@ impl Replica {
     }
 
     pub fn standing(&self, now: Time) -> Standing {
-        let course = self.promise.course(self.spec.demand, self.inputs.end(), self.fastest_pace_ms(now));
-        self.lease.standing(now, self.spec.role, (course, self.spec.demand.rank), self.computed > 0)
+        self.lease.standing(now, self.spec.role, (self.course(now), self.spec.demand.rank), self.computed > 0)
+    }
+
+    /// The course of an answer that stands still, for as long as newcomers must leave it the room to go on.
+    pub fn paused_course(&self, now: Time) -> Option<Growth> {
+        let (demand, received) = (self.spec.demand, self.inputs.end());
+        // Its spec may be older than its first token. A prompt or a replay that has stopped half way is only a promise.
+        let is_answering = received > demand.length
+            || demand.has_tokens() && received > demand.length.saturating_sub(PAGE_POSITIONS);
+        (self.spec.role == Role::Active && is_answering && self.lease.is_paused(now))
+            .then(|| self.course(now))
+    }
+
+    fn course(&self, now: Time) -> Growth {
+        self.promise.course(self.spec.demand, self.inputs.end(), self.fastest_pace_ms(now))
     }
 
     /// Whether it has KV cache, and its client has missed a renewal but may still be only cut off.

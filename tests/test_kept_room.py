@@ -1,4 +1,4 @@
-"""Running answers that are known to starve. Each test states the promise, and is expected to fail."""
+"""New requests are refused before running answers starve."""
 
 import signal
 import threading
@@ -55,7 +55,6 @@ def test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three(swarm):
     expect_no_wait_for_room(running, 300)
 
 
-@pytest.mark.xfail(strict=True, raises=Starved, reason="journal/bugs/admission-an-answer-that-stands-still-loses-its-room.md")
 def test_an_answer_whose_gateway_was_paused_does_not_wait_for_a_newer_one(swarm):
     swarm.serve("0..8", "--cache-positions 2048 --step-ms 2")
     first, second = swarm.gateway("--draft none"), swarm.gateway("--draft none")
