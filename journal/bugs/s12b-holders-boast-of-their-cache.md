@@ -15,4 +15,5 @@ holders, whose sessions need it to outlive a failure. Only filling a KV cache wo
 **Cost.** None.
 
 **Known issue.** In a public swarm, a stranger who holds a block and claims a very large KV cache can make its other holders keep up to two thirds of theirs
-from new sessions, and one who holds nothing up to a quarter. Running sessions and repairs are not affected.
+from new sessions, and one who holds nothing up to a quarter. As a block's third holder, one that claims a small cache can keep nine tenths from verified sessions.
+Running sessions and repairs are not affected.

@@ -1,17 +1,20 @@
-# With unequal holders, no room is kept for the second chain
+# With unequal holders, no room was kept for the second chain
 
-**Status:** open (waits)
+**Status:** fixed
 
 **Found by** an independent test of swarms at their defaults.
 
 **How it showed.** KV caches of 8,192, 8,192 and 2,048 positions let four answers in, and a large holder was killed. Two answers waited under `capacity` for all of the 35 s watched.
 
-**Cause.** `server/reserve.rs` counts the holders' room as one pool. A verified session needs its two places on different peers.
+**Cause.** `server/reserve.rs` counts the holders' room as one pool. A verified session needs its two places on different peers. And where one of two holders had over twice the other's KV cache,
+the smaller kept too little to hold both chains.
 
-**Tried.** Nothing yet. Verified sessions should also have to fit without a block's two largest holders, where it has three or more.
+**Fix.** The last bit of a rank says whether its session is verified, which its window had already given away. A block's holders share out as many places for those as fit without the two largest
+(`server/second_chain.rs`). The smaller of two holders gives them at most half. Only proven holders can lower the count, and sessions with one chain do not count against it.
 
-**Test.** `verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one` in `crates/lab/tests/simulation/public_repairs.rs`, expected to fail.
+**Tried.** A field of its own in the demand. Its one byte changed every simulated history, so that the fix's effects could not be told from chance.
 
-**Cost.** None.
+**Test.** `verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one` in `crates/lab/tests/simulation/public_repairs.rs`, and those in `server/second_chain.rs`.
 
-**Known issue.** In a full public swarm whose holders differ in size, the loss of a large one can leave verified answers waiting until others have ended.
+**Cost.** That swarm takes two such answers where it took four, so a small third holder lowers what two large ones take. To bound that, smaller holders with under an eighth
+of the second largest's KV cache do not count, and [no room is kept](admission-no-place-on-the-holders-that-are-left.md) for them.

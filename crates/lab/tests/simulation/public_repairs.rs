@@ -64,9 +64,7 @@ fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
     assert!(longest_pause_ms(story) < 10_000, "nothing was handed over");
 }
 
-// Known issue: journal/bugs/verifying-no-room-for-the-second-chain.md
 #[test]
-#[should_panic(expected = "no room was kept")]
 fn verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one() {
     let load = [
         "load.prompt_tokens={ median = 500, sigma = 0, max = 500 }",
@@ -78,9 +76,11 @@ fn verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one(
         "peers.1.step_ms=8",
         "peers.2.step_ms=8",
     ];
-    let mut story = story(&[[0, 8]; 3], &load, |nth| format!("cache_positions={}", [8192, 8192, 2048][nth]));
-    story.simulation.run_for(12.0);
-    let large = story.simulation.director().holders_of(0).next().unwrap();
-    story.simulation.strike(large, Fault::Crash);
-    assert!(longest_pause_ms(story) < 10_000, "no room was kept");
+    for caches in [[8192, 8192, 2048], [8192, 8192, 1100], [16384, 6144, 3072], [8192, 8192, 4096]] {
+        let mut story = story(&[[0, 8]; 3], &load, |nth| format!("cache_positions={}", caches[nth]));
+        story.simulation.run_for(12.0);
+        let large = story.simulation.director().holders_of(0).next().unwrap();
+        story.simulation.strike(large, Fault::Crash);
+        assert!(longest_pause_ms(story) < 10_000, "no room was kept in {caches:?}");
+    }
 }

@@ -120,7 +120,9 @@ impl Progress<'_> {
             expected_length: self.expected_length(),
             pace_ms: self.pace_ms.min(LARGEST_FIGURE),
             tokens_per_trip: self.tokens_per_trip,
-            rank: u64::from(self.delivered) << 32 | u64::from(self.ticket),
+            rank: u64::from(self.delivered) << 32
+                | u64::from(self.ticket & !1)
+                | u64::from(self.request.verified),
             // A session that is slow anyway bears a longer queue.
             max_queue_ms: to_ms(max_queue).max(4.0 * self.pace_ms).min(LARGEST_FIGURE),
             owed_rows: 0,

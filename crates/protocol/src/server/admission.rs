@@ -3,6 +3,7 @@
 //! A repair needs only room and a queue that it can bear. A new session must also leave a reserve for repairs, and
 //! waits while any session starves.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
@@ -105,12 +106,23 @@ impl Admission {
             }
             true => used + kept <= cache,
         };
+        let room_for_verified = |block| {
+            (demand.is_verified() && !is_repair)
+                .then(|| self.places.room_for_verified(block, cache, length))?
+        };
         let full_blocks = |unstarted| {
             let stalled_below = if may_displace { demand.rank } else { 0 };
-            let ignore = Ignore { stalled_below, unstarted, pauses: !is_repair };
+            let ignore = Ignore { stalled_below, unstarted, unverified: false, pauses: !is_repair };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
             let lately_used = if unstarted { 0 } else { self.places.lately_used() };
-            let mut full = peaks.filter(|&it| !fits(it, lately_used)).map(|(block, _)| block);
+            let verified =
+                LazyCell::new(|| store.forecast(span, Some(growth), Ignore { unverified: true, ..ignore }));
+            let fits_twice = |block| {
+                room_for_verified(block)
+                    .is_none_or(|room| verified[usize::from(block - span.start)] <= room.max(length))
+            };
+            let mut full =
+                peaks.filter(|&it| !fits(it, lately_used) || !fits_twice(it.0)).map(|(block, _)| block);
             full.next().map(|first| Span::new(first, full.next_back().unwrap_or(first) + 1))
         };
         if full_blocks(false).is_some() {

@@ -21,12 +21,19 @@ pub(super) struct Growth {
     pub pace: Duration,
     /// It is a replay that has taken long already, so its steps do not say when it will end.
     pub lingers: bool,
+    pub is_verified: bool,
 }
 
 impl From<Demand> for Growth {
     fn from(demand: Demand) -> Growth {
         let pace = crate::time::from_ms(demand.token_ms()).max(Duration::from_micros(1));
-        Growth { length: demand.length, end: demand.expected_length, pace, lingers: false }
+        Growth {
+            length: demand.length,
+            end: demand.expected_length,
+            pace,
+            lingers: false,
+            is_verified: demand.is_verified(),
+        }
     }
 }
 
@@ -94,8 +101,13 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const GROWTH: Growth =
-        Growth { length: 100, end: 5000, pace: Duration::from_millis(100), lingers: false };
+    const GROWTH: Growth = Growth {
+        length: 100,
+        end: 5000,
+        pace: Duration::from_millis(100),
+        lingers: false,
+        is_verified: false,
+    };
 
     #[test]
     fn a_grant_keeps_ahead_of_a_session_at_its_pace_until_its_end() {

@@ -104,6 +104,8 @@ pub(super) struct Ignore {
     pub stalled_below: u64,
     /// Running replicas that have computed nothing yet, and may never.
     pub unstarted: bool,
+    /// Running replicas of sessions that have only one chain.
+    pub unverified: bool,
     /// That replicas have [paused](KvStore::pause). They then count as if they went on now, and might never end.
     pub pauses: bool,
 }
@@ -325,6 +327,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
                 ))
             }
             Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
+            Standing::Running { growth, .. } if ignore.unverified && !growth.is_verified => None,
             Standing::Running { growth, .. } => {
                 Some(growing(entry.span, growth.length.max(entry.positions), growth))
             }
@@ -387,7 +390,7 @@ mod tests {
     }
 
     fn growth(length: u32, end: u32) -> Growth {
-        Growth { length, end, pace: Duration::from_millis(100), lingers: false }
+        Growth { length, end, pace: Duration::from_millis(100), lingers: false, is_verified: false }
     }
 
     fn running(admitted: u64, length: u32, end: u32) -> Standing {

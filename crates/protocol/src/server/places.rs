@@ -7,6 +7,7 @@
 //! last session, and that the others have taken all before theirs. False adverts can cost a holder two sessions at most.
 
 use super::reserve::{ENOUGH_PROVEN, LEAST_RESERVE, MOST_ON_HEARSAY};
+use super::second_chain;
 use crate::{Advert, Span};
 
 /// However long its other sessions are, a holder keeps no more than this part of its KV cache from a shorter one, beside its reserve.
@@ -73,6 +74,16 @@ impl Places {
         reserve_share + scrap > MOST_ON_HEARSAY
             && self.others.len() > 1
             && self.others.iter().filter(|it| it.is_proven).count() < ENOUGH_PROVEN
+    }
+
+    /// How much of its `cache` verified sessions may fill with a newcomer of this `length`, if the reserve alone would let in too many.
+    pub fn room_for_verified(&self, block: u16, cache: u64, length: u64) -> Option<u64> {
+        let room = |needs_proof: bool| {
+            let others =
+                self.others.iter().filter(|it| it.span.contains(block) && (it.is_proven || !needs_proof));
+            second_chain::room(cache, others.map(|it| it.cache), length.max(1))
+        };
+        Some(room(false)?.max(room(true)?))
     }
 
     /// Whether each session of any one holder would still find a place.

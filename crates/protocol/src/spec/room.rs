@@ -115,6 +115,11 @@ impl Demand {
         self.rank >> 32 > 0
     }
 
+    /// Whether another chain of the session needs as much room, on another holder if there is one: the last bit of its rank says so.
+    pub(crate) fn is_verified(&self) -> bool {
+        self.rank & 1 == 1
+    }
+
     pub(crate) fn is_valid(&self, model: &ModelInfo) -> bool {
         self.owed_rows <= self.length
             && self.length <= self.expected_length
