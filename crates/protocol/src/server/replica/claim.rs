@@ -58,7 +58,8 @@ impl Replica {
         // Its spec may be older than its first token. A prompt or a replay that has stopped half way is only a promise.
         let is_answering = received > demand.length
             || demand.has_tokens() && received > demand.length.saturating_sub(PAGE_POSITIONS);
-        (self.spec.role == Role::Active && is_answering && self.lease.is_paused(now))
+        let grows = demand.expected_length > received.next_multiple_of(PAGE_POSITIONS);
+        (self.spec.role == Role::Active && is_answering && grows && self.lease.is_paused(now))
             .then(|| self.course(now))
     }
 
