@@ -6,6 +6,7 @@ use relay_model::PAGE_POSITIONS;
 
 use super::Server;
 use super::kv_store::Ignore;
+use super::load::SteadyLoad;
 use super::reputation::Owner;
 use crate::limits::LAPSE;
 use crate::time::from_ms;
@@ -127,7 +128,11 @@ impl Server {
 
     pub(super) fn is_saturated(&self) -> bool {
         let is_overloaded = self.lag.is_overloaded() || self.uplink.budget.is_spent();
-        self.steady.is_saturated(self.batcher.speed.cost(), self.model.blocks, is_overloaded)
+        let is_saturated =
+            |load: SteadyLoad| load.is_saturated(self.batcher.speed.cost(), self.model.blocks, is_overloaded);
+        // The steady load still counts the sessions that have ended since the last tick.
+        let open = self.table.live.values().filter(|it| it.spec.role == Role::Active && it.lease.is_live());
+        is_saturated(self.steady) && is_saturated(SteadyLoad { sessions: open.count() as u16, ..self.steady })
     }
 
     pub(super) fn measure_load(&mut self, now: Time) {

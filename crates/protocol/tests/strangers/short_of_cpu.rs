@@ -349,3 +349,16 @@ fn a_client_that_gets_its_core_only_in_turns_replaces_a_dead_peer_in_time() {
     let wait = repair_in_turns(Duration::from_millis(1700));
     assert!(wait <= Duration::from_secs(10), "a late client's session waited for {wait:?}");
 }
+
+#[test]
+fn a_late_peer_takes_a_newcomer_as_soon_as_its_sessions_have_been_hung_up() {
+    let mut bench = Bench::new();
+    for _ in 0..100 {
+        bench.now = bench.peer.poll_timeout().unwrap().max(bench.now) + Duration::from_millis(100);
+        bench.feed(Input::Timeout);
+    }
+    let sessions = Vec::from_iter(std::iter::from_fn(|| bench.open(node(1), 8, NEWCOMER, 8)));
+    assert_eq!(sessions.len(), 16);
+    sessions.iter().for_each(|spec| drop(bench.close(node(1), spec.id)));
+    assert!((0..16).all(|_| bench.open(node(1), 8, NEWCOMER, 8).is_some()));
+}
