@@ -24,6 +24,8 @@ const FAR_LONGER: usize = 32;
 const FAR_SMALLER: usize = 4;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
 const COURTESY: Duration = Duration::from_secs(10);
+/// A refusal may be this old when it is told, since the session first tries the other holders.
+const REFUSAL_DELAY: Duration = Duration::from_secs(6);
 
 /// What a session is told.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,6 +74,8 @@ pub struct Line {
     tickets: u64,
     /// When a session that is not spare last ended.
     last_served: Option<Instant>,
+    /// When a spare one that had had its turn did.
+    last_spare: Option<Instant>,
 }
 
 struct Party {
@@ -133,6 +137,9 @@ impl Line {
     /// A session has come to `stage`, or has ended.
     pub fn advance(&mut self, ticket: &Ticket, stage: Option<Stage>) {
         let party = self.parties.get_mut(&ticket.party).expect("a party stays while it has a session");
+        if stage.is_none() && party.is_spare && !party.at(Stage::Waiting).contains_key(&ticket.number) {
+            self.last_spare = Some(Instant::now());
+        }
         let tokens = party.put(ticket.number, stage);
         if stage == Some(Stage::Running) {
             self.throughput.on_read(tokens);
@@ -153,8 +160,11 @@ impl Line {
             true => other.open() > 0,
             false => !std::ptr::eq(own, other) && other.open() - other.at(Stage::Owed).len() >= own.open(),
         };
+        let spare_just_had_some = self.last_spare.is_some_and(|at| at.elapsed() < REFUSAL_DELAY);
         let is_owed = !own.is_spare
-            && (own.at(Stage::Owed).contains_key(&ticket.number) || self.parties.values().any(has_too_much));
+            && (spare_just_had_some
+                || own.at(Stage::Owed).contains_key(&ticket.number)
+                || self.parties.values().any(has_too_much));
         if is_owed {
             // The youngest have the least to lose.
             let signals = self.those(true).flat_map(|party| &party.signals);
@@ -354,6 +364,18 @@ mod tests {
         assert!(line.claim_room(&bob) && started(&later) == 0);
         line.advance(&bob, Some(Stage::Running));
         assert_eq!(started(&later), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_that_was_refused_for_a_batch_that_has_just_gone_asks_again() {
+        let (mut line, account) = (shared(), Account::new("alice"));
+        let spare = join(&mut line, &account, true, 2);
+        run(&mut line, &spare);
+        let callers = join(&mut line, &account, false, 2);
+        spare.iter().for_each(|place| line.advance(&place.0, None));
+        assert!(line.claim_room(&callers[0].0));
+        tokio::time::advance(REFUSAL_DELAY).await;
+        assert!(!line.claim_room(&callers[1].0));
     }
 
     #[test]
