@@ -2,9 +2,14 @@
 //!
 //! Each source sends as fast as its own uplink allows, so a few together can fill the reader's downlink. Steps and specs
 //! would then queue behind them, the peer would be suspected, and the repairs would bring more bulk. So the reader names a
-//! rate in each subscription, and the rates add up to less than the link.
+//! rate in each subscription, and the rates add up to less than the link. Clients' own replays obey no rate, and sources learn of a
+//! new one late. So the reader also measures what arrives, and slows all but repairs while that fills the link.
+
+use std::time::Duration;
 
 use crate::config::transfer_ms;
+use crate::limits::BULK_MEMORY;
+use crate::time::to_ms;
 use crate::{Class, Demand};
 
 /// The share of the link that rows may take. The rest is for packet headers, control messages and bursts.
@@ -15,6 +20,10 @@ const LEAST_BULK_SHARE: f32 = 0.3;
 const BACKGROUND_SHARE: f32 = 0.1;
 /// A repair gets this many times the rate of a newcomer's prompt. It does not get all, as its source may be too slow to use that.
 const REPAIR_WEIGHT: f32 = 8.0;
+/// Rows that take this share of the link are queueing for it.
+const JAMMED_SHARE: f32 = 0.9;
+/// At each count the throttle is halved in a jam, down to this. Otherwise it rises by a fifth, and so is open again in 3 s.
+const LEAST_THROTTLE: f32 = 0.125;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
 
@@ -31,6 +40,11 @@ pub(super) struct Downlink {
     mbit: f32,
     /// What decode steps and the standbys' share of them take.
     steady_mbit: f32,
+    /// What all rows have lately taken, and their bytes since that was worked out.
+    arriving_mbit: f32,
+    arrived_bytes: u32,
+    /// The part of their rates that prompts and background work get.
+    throttle: f32,
     /// The weights of the streams that sessions wait for, and of the others.
     urgent_streams: f32,
     background_streams: f32,
@@ -38,12 +52,28 @@ pub(super) struct Downlink {
 
 impl Downlink {
     pub fn new(mbit: f32) -> Downlink {
-        Downlink { mbit, steady_mbit: 0.0, urgent_streams: 0.0, background_streams: 0.0 }
+        Downlink {
+            mbit,
+            steady_mbit: 0.0,
+            arriving_mbit: 0.0,
+            arrived_bytes: 0,
+            throttle: 1.0,
+            urgent_streams: 0.0,
+            background_streams: 0.0,
+        }
     }
 
-    /// Counts anew the streams of bulk that are arriving.
-    pub fn recount(&mut self, steady_mbit: f32, streams: impl Iterator<Item = Class>) {
-        *self = Downlink { steady_mbit, ..Downlink::new(self.mbit) };
+    pub fn on_rows(&mut self, bytes: u32) {
+        self.arrived_bytes = self.arrived_bytes.saturating_add(bytes);
+    }
+
+    /// Counts anew the streams of bulk that are arriving, when so much time has `elapsed`.
+    pub fn recount(&mut self, elapsed: Duration, steady_mbit: f32, streams: impl Iterator<Item = Class>) {
+        let arriving_mbit = (self.arriving_mbit * to_ms(BULK_MEMORY) + transfer_ms(self.arrived_bytes, 1.0))
+            / to_ms(BULK_MEMORY + elapsed);
+        let change = if arriving_mbit > JAMMED_SHARE * self.mbit { 0.5 } else { 1.2 };
+        let throttle = (self.throttle * change).clamp(LEAST_THROTTLE, 1.0);
+        *self = Downlink { steady_mbit, arriving_mbit, throttle, ..Downlink::new(self.mbit) };
         streams.for_each(|class| self.add(class));
     }
 
@@ -60,7 +90,8 @@ impl Downlink {
             Class::Background => (BACKGROUND_SHARE, self.background_streams),
             _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
-        share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
+        let throttle = if class > Class::Repair { self.throttle } else { 1.0 };
+        throttle * share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
     }
 
     fn bulk_mbit(&self) -> f32 {

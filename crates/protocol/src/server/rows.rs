@@ -1,5 +1,7 @@
 //! The rows that reach a peer, and what they set in motion.
 
+use std::time::Duration;
+
 use super::Server;
 use super::replica::Replica;
 use crate::limits::BULK_MEMORY;
@@ -20,6 +22,9 @@ impl Server {
         let Some(replica) = replica else { return };
         let is_token = |value: &f32| (0.0..self.model.vocabulary as f32).contains(value);
         let before = replica.inputs.end();
+        if replica.open.span.start > 0 {
+            self.out.downlink.on_rows(rows.count().saturating_mul(self.out.outbox.position_bytes));
+        }
         let is_fit = match replica.open.span.start {
             0 => rows.values.iter().all(is_token),
             _ => !rows.values.chunks(self.model.width).any(challenge::is_input),
@@ -79,7 +84,7 @@ impl Server {
     }
 
     /// Shares what steps leave of the downlink among the replicas that are being sent bulk.
-    pub(super) fn share_downlink(&mut self, now: Time) {
+    pub(super) fn share_downlink(&mut self, now: Time, elapsed: Duration) {
         let is_filling = |replica: &Replica| {
             replica.lacks_bulk(replica.spec.demand.length) && now - replica.lease.progressed() < BULK_MEMORY
         };
@@ -93,6 +98,7 @@ impl Server {
             .map(|it| it.steady_mbit(now, &self.out))
             .sum();
         self.out.downlink.recount(
+            elapsed,
             steady_mbit,
             self.table.live.values().filter(|it| is_filling(it)).map(|it| it.stream_class()),
         );
