@@ -3,6 +3,7 @@
 **Status:** open (admission)
 
 **How it showed.** Six requests that name no limit are admitted to a cache of 8,000 positions. If their model does not stop, some wait for minutes.
+An independent test of swarms at their defaults saw waits of 27 and 43 s with three such answers, on three holders of 4,096.
 
 **Cause.** Such a session asks room for 1,024 positions beyond its length, or for as many as it has generated (`Progress::likely_length` in
 `protocol/src/client/progress.rs`). It may come to the whole cache. So does one whose limit is as large as the cache.

@@ -14,4 +14,5 @@ because sending it away would itself cost a replay. A peer that refuses it keeps
 **Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_kept_room.py`, and
 `a_conversation_s_next_turn_leaves_the_room_that_a_lost_holder_s_sessions_would_fill` in `server/admission.rs`.
 
-**Cost.** A follow-up whose peer is full goes to another holder, which must compute its history, or is refused.
+**Cost.** A follow-up whose peer is full goes to another holder, which must compute its history, or is refused. So a conversation that grows can still be shed between two turns. That breaks no promise:
+each turn is a new request, and keeping room for turns that may never come would refuse others for nothing.

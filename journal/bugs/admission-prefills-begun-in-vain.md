@@ -27,7 +27,7 @@ a client has one turn in each round (`scheduler.rs`). And a prefill counts in th
 
 The last cause cannot be mended. In the expected failure's world a prompt of 8 s is let in on an idle peer. Then another peer crashes, and three answers need 8 s of replay each, on that peer. They go
 first, so the prompt cannot end before 32 s, and it must be answered or refused in 30. Only keeping every peer idle enough for all the replays that a loss might bring would avoid that.
-A client's own thin uplink, shared by several long prompts, is not counted either (416333), nor a batch that began in a slow spell (418710).
+A client's own thin uplink, shared by several long prompts, is not counted either (416333), nor a batch that began in a slow spell (418710), nor a link that a peer's advert overstates.
 
 **Test.** `a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. For what is mended,
 `prompts_that_a_queue_would_make_late_are_refused_before_they_have_a_chain` in `crates/lab/tests/simulation/admission.rs`.
@@ -38,4 +38,4 @@ nobody on three seeds. But in [P3b](p3b-overlapping-spans.md)'s slow world with 
 **Cost.** Some prompts are refused that would just have been in time. In those 1,325 worlds, with the other changes to admission, 7,774 sessions were served where 7,867 had been, and 4,930 refused where 4,834 had been.
 In `queued-prompts.toml` 101 were served where 79 had been. A prompt of a second or two can wait behind a longer one that it used to pass.
 
-**Known issue.** If a failure brings other sessions' repairs to its peers, a request can be refused as `busy` after 28 s, although its prompt had been begun.
+**Known issue.** If a failure brings other sessions' repairs to its peers, or busy peers overstate their links, a request can be refused as `busy` after 28 s, although its prompt had been begun.

@@ -8,7 +8,6 @@
 
 **Tried.** No fix yet.
 
-**Test.** `a_hole_that_a_cut_makes_is_named_within_five_seconds` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail. A change of the
-protocol's draws can hide the bug from these seeds.
+**Test.** `a_hole_that_a_cut_makes_is_named_within_five_seconds` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail. It tries many draws of that world, of which one in ten shows it.
 
 **Known issue.** In 1 of 4,500 simulated storms, a session had no holder in reach for 5 s, and was not told `no_holder`.

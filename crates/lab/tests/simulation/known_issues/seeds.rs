@@ -2,6 +2,9 @@
 
 use relay_lab::fuzz::{self, Options, Symptom};
 
+/// A world may show its bug in only one draw in ten, and any change of the protocol is a new draw.
+const REDRAWS: u64 = 150;
+
 fn real() -> Options {
     Options { drafts: true, real_transport: true, patient: true, ..Options::default() }
 }
@@ -11,9 +14,14 @@ fn public() -> Options {
 }
 
 fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
-    for (seed, options) in seeds {
-        let problems = fuzz::trial(*seed, options).unwrap().problems;
-        assert!(problems.iter().all(|it| it.symptom != symptom), "seed {seed} shows {symptom:?}");
+    for redraw in 0..REDRAWS {
+        for (seed, options) in seeds {
+            let problems = fuzz::trial(*seed, &Options { redraw, ..options.clone() }).unwrap().problems;
+            assert!(
+                problems.iter().all(|it| it.symptom != symptom),
+                "seed {seed} shows {symptom:?} in draw {redraw}"
+            );
+        }
     }
 }
 
@@ -22,13 +30,6 @@ fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
 #[should_panic(expected = "shows Failed")]
 fn a_session_outlasts_a_spell_in_which_both_its_chains_lie() {
     never_show(Symptom::Failed, &[(50294, public())]);
-}
-
-// Known issue: journal/bugs/admission-a-first-token-after-minutes.md
-#[test]
-#[should_panic(expected = "shows NotExplicit")]
-fn a_newcomer_in_a_storm_is_served_or_refused_in_time() {
-    never_show(Symptom::NotExplicit, &[(610149, Options::default())]);
 }
 
 // Known issue: journal/bugs/admission-a-newcomer-passes-a-starving-session-in-a-storm.md
@@ -43,11 +44,4 @@ fn no_newcomer_passes_a_starving_session_in_a_storm() {
 #[should_panic(expected = "shows HiddenHole")]
 fn a_hole_that_a_cut_makes_is_named_within_five_seconds() {
     never_show(Symptom::HiddenHole, &[(611867, Options::default())]);
-}
-
-// Known issue: journal/bugs/admission-prefills-begun-in-vain.md
-#[test]
-#[should_panic(expected = "shows NeedlessRefusal")]
-fn no_sound_prefill_is_refused_in_a_storm() {
-    never_show(Symptom::NeedlessRefusal, &[(611643, Options::default()), (620828, real())]);
 }
