@@ -6,7 +6,6 @@ import time
 from contextlib import suppress
 from http.client import IncompleteRead
 
-import pytest
 from harness import until
 
 

@@ -119,7 +119,7 @@ mod tests {
         let mut downlink = Downlink::new(100.0);
         let alone = downlink.rate_mbit(Class::Repair);
         let streams = [[Class::Repair; 9], [Class::Prefill; 9], [Class::Background; 9]].concat();
-        downlink.recount(30.0, streams.iter().copied());
+        downlink.recount(Duration::ZERO, 30.0, streams.iter().copied());
         assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 60.0);
         assert!(downlink.is_outdated(Class::Repair, alone));
     }
@@ -127,7 +127,7 @@ mod tests {
     #[test]
     fn standbys_fill_at_full_speed_while_no_session_waits() {
         let mut downlink = Downlink::new(100.0);
-        downlink.recount(30.0, [Class::Background].into_iter());
+        downlink.recount(Duration::ZERO, 30.0, [Class::Background].into_iter());
         assert!(downlink.rate_mbit(Class::Background) > 50.0);
     }
 }

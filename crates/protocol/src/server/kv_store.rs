@@ -308,13 +308,8 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     fn peaks(&self, span: Span, newcomer: Option<Growth>, ignore: Ignore, pace: Duration) -> Vec<u64> {
         let growing = |span, length: u32, growth: Growth| {
             let speed = (pace.div_duration_f32(growth.pace) / PACE_TOLERANCE).max(1.0);
-            Tenant {
-                span,
-                length,
-                left: Some(growth.end.saturating_sub(length)),
-                lingers: growth.lingers,
-                speed,
-            }
+            let left = Some(growth.end.saturating_sub(length));
+            Tenant { span, length, left, lingers: growth.lingers, speed }
         };
         let tenant = |entry: &Entry| match entry.standing {
             _ if ignore.pauses
