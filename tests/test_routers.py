@@ -82,16 +82,25 @@ def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
 
 def a_peer_that_joins_on_loopback_serves_other_machines(world):
     founder = found_alone(world)
-    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("complete")
-    if world.generate(world.internet.server(), 1, tokens=1)[0].child.wait(2 * PATIENCE):
-        raise Apart()
+    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("circuit")
+    for machine in (world.internet.server(), founder.machine):
+        until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
+        check(world.generate(machine, 1))
+
+
+def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
+    home, client = world.internet.home(is_punchable=False, forwarded_port=4001), world.internet.server()
+    founder = world.serve(home, f"--model {MODEL} --span 0 --listen 0.0.0.0:4001 --announce {home.public_ip}:4001")
+    outside = f"--join {founder.latest('listening')['address']}"
+    world.type(home, "serve --join localhost:4001 --blocks 0..8").latest("circuit")
+    for machine, world.flags in [(client, outside), (home, "--join localhost:4001")]:
+        until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
+        check(world.generate(machine, 1))
 
 
 STORIES = [
-    pytest.param(
-        a_peer_that_joins_on_loopback_serves_other_machines,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-that-joins-on-loopback.md"),
-    ),
+    a_peer_that_joins_on_loopback_serves_other_machines,
+    so_it_does_where_its_machine_cannot_call_its_own_outside_address,
     pytest.param(
         a_link_outlasts_a_cut_with_no_relay_left,
         marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),

@@ -1,17 +1,16 @@
-# A peer that joins at `localhost` tells other machines to dial loopback
+# A peer that joined at `localhost` told other machines to dial loopback
 
-**Status:** open (other)
+**Status:** fixed
 
 **Found by** an independent test of the core.
 
 **How it showed.** A founder added a peer on her own machine with `--join localhost:4001`. Other machines got `no_holder` for its blocks, or waited for it as a second holder.
 
-**Cause.** `default_socket` and `probe` judge only by the address that a peer joins by, so it neither listens beyond loopback nor takes a relay.
+**Cause.** `default_socket` and `probe` judged only by the address that a peer joined by, so it neither listened beyond loopback nor took a relay.
 
-**Tried.** Nothing yet. The peer could take a relay if the node that it joins by is dialed beyond loopback.
+**Fix.** Once any node says that it is dialed beyond loopback, such a peer takes a relay (`net/src/node/circuits.rs`). It calls a relay on its own machine by loopback, as that machine's clients do, and advertises the relay's outside address.
+Listening on all interfaces was not chosen: a probe from the same machine passes through no router or firewall, and would call any port reachable. An explicit `--listen` on loopback is left as it is.
 
-**Test.** `a_peer_that_joins_on_loopback_serves_other_machines` in `tests/test_routers.py`, which is expected to fail.
+**Test.** `a_peer_that_joins_on_loopback_serves_other_machines` and the story after it, in `tests/test_routers.py`.
 
-**Cost.** None.
-
-**Known issue.** Other machines cannot reach a peer that has joined at `localhost` with no `--listen`, and may be refused because of it. Join by the machine's own address.
+**Cost.** A caller that can neither be dialed nor punch a hole reaches that peer through the founder's process.

@@ -130,6 +130,8 @@ pub struct PeerOptions {
     pub likely_addresses: Vec<SocketAddr>,
     /// It acts as a peer that cannot be dialed, without asking.
     pub only_dials_out: bool,
+    /// If it listens on loopback, it takes a relay once its swarm turns out to be open to other machines.
+    pub follows_swarm: bool,
     /// How many peers that cannot be dialed may be reached through this one, if it can.
     pub guests: usize,
     /// What it has given in earlier runs, and where that is kept.
@@ -160,6 +162,7 @@ impl PeerOptions {
             announce: None,
             likely_addresses: Vec::new(),
             only_dials_out: false,
+            follows_swarm: false,
             guests: PeerOptions::GUESTS,
             ledger: Ledger::default(),
             holding,

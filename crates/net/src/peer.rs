@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use crate::address::{multiaddr, socket_of};
 use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
-use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
+use crate::node::{Node, NodeEvent, OnLoopback, SHUTDOWN_GRACE};
 use crate::reach::{
     AddressWatch, Reachability, RelayedPeer, Scope, probe, scope, start_detours, start_relaying,
 };
@@ -134,10 +134,13 @@ impl Peer {
         let found = public.filter(|socket| is_outward(socket) && options.announce != Some(options.listen));
         let watch = found
             .map(|socket| AddressWatch::new(options.node.clone(), bound, socket, options.announce.is_some()));
+        let follows_swarm =
+            options.follows_swarm && !options.node.is_founder() && public.is_some_and(|at| !is_outward(&at));
         let edge = options.node.edge.clone();
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         (node.address_watch, node.reach.lacks_port) = (watch, lacks_port);
+        node.on_loopback = follows_swarm.then_some(OnLoopback { guests: options.guests });
         node.ledger = options.ledger.clone();
         node.set_stride(stride);
 

@@ -9,9 +9,15 @@ use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
 use crate::address::{socket_of, source_of};
-use crate::reach::CircuitsEvent;
+use crate::dht::Dht;
+use crate::reach::{CircuitsEvent, start_detours};
 use crate::transport::is_dialer;
 use crate::wire::HEARTBEAT_EVERY;
+
+/// A peer that announces loopback only because the nodes that it joined by were there.
+pub struct OnLoopback {
+    pub guests: usize,
+}
 
 impl<M: Machine> Node<M> {
     pub(super) fn on_connected(&mut self, node: NodeId, connection: ConnectionId, endpoint: &ConnectedPoint) {
@@ -79,6 +85,21 @@ impl<M: Machine> Node<M> {
             self.wire.dial_back(&mut self.swarm, node, listens);
             self.swarm_source.wake();
         }
+    }
+
+    /// Other machines can call a `node` that `listens` beyond loopback. They must then reach this peer too, so it takes a relay.
+    pub(super) fn follow_beyond_loopback(&mut self, node: NodeId, listens: SocketAddr) {
+        if listens.ip().is_loopback() {
+            return;
+        }
+        self.reach.on_listens_outside(node, listens);
+        let Some(OnLoopback { guests }) = self.on_loopback.take() else { return };
+        start_detours(&mut self.swarm, guests);
+        self.swarm.behaviour_mut().inbound_limit.refuses_other_machines = true;
+        self.reach.lacks_port = true;
+        self.reach.set_reachable(false);
+        self.wire.on_own_move(None);
+        self.with_dht(Dht::join);
     }
 
     pub(super) fn note_route(&mut self, from: NodeId, message: &Message) {

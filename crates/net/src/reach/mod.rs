@@ -73,6 +73,8 @@ pub struct Reach {
     pub lacks_port: bool,
     /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
     neighbours: Vec<Contact>,
+    /// Where other machines dial those neighbours that they can.
+    outside: FxHashMap<NodeId, SocketAddr>,
 }
 
 struct Relay {
@@ -111,8 +113,8 @@ impl Reach {
         let is_near = |at: SocketAddr| at.ip().is_loopback();
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
-        let (relays, circuits, links, timed_out) = Default::default();
-        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours }
+        let (relays, circuits, links, timed_out, outside) = Default::default();
+        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours, outside }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -136,6 +138,13 @@ impl Reach {
         };
     }
 
+    /// `node` has said that it is dialed `at` an address beyond loopback.
+    pub fn on_listens_outside(&mut self, node: NodeId, at: SocketAddr) {
+        if self.neighbours.iter().any(|neighbour| neighbour.id == node) {
+            self.outside.insert(node, at);
+        }
+    }
+
     pub fn is_client(&self) -> bool {
         matches!(self.reachability, Reachability::Client { .. })
     }
@@ -151,6 +160,8 @@ impl Reach {
 
     /// Dials `relayed_peer` through `relay`, unless that is under way.
     pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: Contact) {
+        // Not every router lets a machine call its own outside address.
+        let relay = self.neighbours.iter().find(|it| it.id == relay.id).cloned().unwrap_or(relay);
         self.open_port(swarm, relay.clone());
         let Some(connection) = self.connect(swarm, relay) else { return };
         let relay = self.relays.get_mut(&connection).expect("just connected");
@@ -415,7 +426,8 @@ impl Reach {
         let best = usable.min_by_key(|(_, it)| (relayed_peer.has_failed(it.contact.id), it.usable_from));
         if let Some((&connection, Relay { contact, .. })) = best {
             swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(contact.id), connection);
-            relayed_peer.reservation = Some(Reservation::new(contact.clone(), connection, asked));
+            let reservation = Reservation::new(contact.clone(), connection, asked);
+            relayed_peer.reservation.insert(reservation).outside = self.outside.get(&contact.id).copied();
         }
     }
 }

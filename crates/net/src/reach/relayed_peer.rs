@@ -1,6 +1,7 @@
 //! The state of a peer that cannot be dialed: its reservation at a relay, and what its advert says about the relay.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use libp2p::PeerId;
@@ -12,7 +13,7 @@ use crate::address::{node_id, through};
 use crate::call::Call;
 use crate::circuit::RESERVATION_LASTS;
 use crate::settings::DIAL_TIMEOUT;
-use crate::{About, SwarmKey, peer_name};
+use crate::{About, JoinAddress, SwarmKey, peer_name};
 
 /// By this node's own monotonic clock, whatever the relay says.
 const RENEW_EVERY: Duration = Duration::from_secs(RESERVATION_LASTS.as_secs() / 3);
@@ -56,6 +57,8 @@ pub enum Due {
 pub struct Reservation {
     pub relay: Contact,
     pub connection: ConnectionId,
+    /// Where others dial a relay that this peer calls on loopback.
+    pub outside: Option<SocketAddr>,
     asked: Instant,
     /// How long the relay took to agree, once it has.
     round_trip: Option<Duration>,
@@ -67,7 +70,7 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
-        Reservation { relay, connection, asked, round_trip: None, passed: asked, check: None }
+        Reservation { relay, connection, outside: None, asked, round_trip: None, passed: asked, check: None }
     }
 
     fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
@@ -157,7 +160,7 @@ impl RelayedPeer {
 
     /// What its advert should now say, if that has changed.
     pub fn news(&mut self) -> Option<(Address, Circuit)> {
-        let Reservation { relay, round_trip, .. } = self.reservation.as_ref()?;
+        let Reservation { relay, outside, round_trip, .. } = self.reservation.as_ref()?;
         let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
         let relayed_percent =
             (self.relayed_share * 100.0 / f32::from(NOTABLE_PERCENT)).round() as u8 * NOTABLE_PERCENT;
@@ -165,9 +168,10 @@ impl RelayedPeer {
             (f32::from(told.relayed_percent) - self.relayed_share * 100.0).abs()
                 > 0.75 * f32::from(NOTABLE_PERCENT)
         };
+        let address = || through(&outside.map_or_else(|| relay.clone(), |at| JoinAddress::new(relay.id, at).0));
         self.told
             .is_none_or(is_off)
-            .then(|| (through(relay), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+            .then(|| (address(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
     }
 }
 

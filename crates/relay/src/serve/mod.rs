@@ -360,6 +360,7 @@ impl Args {
             listen: place.socket(&node.join, memory, output).await,
             announce: place.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             likely_addresses: memory.socket().into_iter().collect(),
+            follows_swarm: place.listen.is_none() && place.announce.is_none(),
             guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding)?,
