@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import MODEL, PATIENCE, until
+from harness import MODEL, reference, until
 from world import all_at_once, check, flow
 
 
@@ -54,15 +54,22 @@ def friends(world, homes):
     return founder, *peers
 
 
-def a_link_outlasts_a_cut_with_no_relay_left(world):
+def a_link_outlasts_a_cut_with_no_relay_left(world, founder_stays_s=0):
     founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
-    founder.child.kill()
+    until(lambda: ben.machine.connections_to(cy.machine) and cy.machine.connections_to(ben.machine))
+    if not founder_stays_s:
+        founder.child.kill()
     world.internet.cut(ben.machine)
-    time.sleep(30)
+    time.sleep(founder_stays_s)
+    founder.child.kill()
+    time.sleep(30 - founder_stays_s)
     world.internet.heal(ben.machine)
     session = world.type(cy.machine, f"generate --join {founder.latest('invitation')['invitation']} --ids 1 --max-tokens 1")
-    if session.child.wait(2 * PATIENCE):
-        raise Apart()
+    assert session.end()["digest"] == reference([1], 1)["digest"]
+
+
+def a_link_that_timed_out_before_the_last_relay_left_is_made_again(world):
+    a_link_outlasts_a_cut_with_no_relay_left(world, founder_stays_s=20)
 
 
 def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
@@ -101,10 +108,8 @@ def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
 STORIES = [
     a_peer_that_joins_on_loopback_serves_other_machines,
     so_it_does_where_its_machine_cannot_call_its_own_outside_address,
-    pytest.param(
-        a_link_outlasts_a_cut_with_no_relay_left,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),
-    ),
+    a_link_outlasts_a_cut_with_no_relay_left,
+    a_link_that_timed_out_before_the_last_relay_left_is_made_again,
     pytest.param(
         a_friend_whose_port_was_taken_is_found_without_the_founder,
         marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),

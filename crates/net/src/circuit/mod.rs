@@ -5,6 +5,7 @@
 
 mod client;
 pub mod messages;
+mod holes;
 mod punching;
 mod relay;
 

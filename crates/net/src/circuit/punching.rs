@@ -25,11 +25,13 @@ use libp2p::swarm::{ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour,
 use rustc_hash::FxHashMap;
 
 use super::PUNCH;
+use super::holes::{Hole, Holes};
 use super::messages::Punch;
 use crate::address::{is_circuit, multiaddr, socket_of};
 use crate::open_files;
 use crate::reach::is_private_ip;
 use crate::requests::{Command, Handler, Lent, receive, send};
+use crate::transport::is_dialer;
 
 /// The other side names the addresses, and must not be able to aim many dials.
 const MOST_ADDRESSES: usize = 7;
@@ -55,6 +57,7 @@ pub struct Punching {
     /// Each yields a circuit on which to lead again.
     rests: FuturesUnordered<BoxFuture<'static, ConnectionId>>,
     dials: FxHashMap<ConnectionId, Dial>,
+    holes: Holes,
     actions: VecDeque<ToSwarm<Infallible, Command>>,
 }
 
@@ -75,7 +78,8 @@ impl Circuit {
 
 /// It may outlast its circuit.
 struct Dial {
-    circuit: ConnectionId,
+    /// `None` if it is to open an old hole.
+    circuit: Option<ConnectionId>,
     peer: PeerId,
     leads: bool,
     addresses: usize,
@@ -83,8 +87,23 @@ struct Dial {
 
 impl Punching {
     pub fn new(own: PeerId) -> Punching {
-        let (seen_at, at_home, circuits, exchanges, rests, dials, actions) = Default::default();
-        Punching { own, seen_at, at_home, circuits, exchanges, rests, dials, actions }
+        let (seen_at, at_home, circuits, exchanges, rests, dials, holes, actions) = Default::default();
+        Punching { own, seen_at, at_home, circuits, exchanges, rests, dials, holes, actions }
+    }
+
+    pub fn open_holes(&self) -> impl Iterator<Item = ConnectionId> {
+        self.holes.open()
+    }
+
+    /// Dials through each of the closed [`Holes`], unless that is under way.
+    pub fn reopen_holes(&mut self) {
+        for Hole { peer, address, leads } in Vec::from_iter(self.holes.closed().cloned()) {
+            let has_circuit = self.circuits.values().any(|it| it.peer == peer);
+            if !has_circuit && self.dials.values().all(|it| it.peer != peer) {
+                let opts = self.punch(Dial { circuit: None, peer, leads, addresses: 1 }, vec![address]);
+                self.actions.push_back(ToSwarm::Dial { opts });
+            }
+        }
     }
 
     fn is_exchanging(&self, peer: PeerId, leads: bool) -> bool {
@@ -187,10 +206,14 @@ impl Punching {
         if under_way + count > (open_files::limit() / 8).min(MOST_DIALED) {
             return None;
         }
-        let dial = DialOpts::peer_id(peer).condition(PeerCondition::Always).addresses(addresses);
-        let dial = if leads { dial.override_role() } else { dial }.build();
-        self.dials.insert(dial.connection_id(), Dial { circuit, peer, leads, addresses: count });
-        Some(dial)
+        Some(self.punch(Dial { circuit: Some(circuit), peer, leads, addresses: count }, addresses))
+    }
+
+    fn punch(&mut self, dial: Dial, addresses: Vec<Multiaddr>) -> DialOpts {
+        let opts = DialOpts::peer_id(dial.peer).condition(PeerCondition::Always).addresses(addresses);
+        let opts = if dial.leads { opts.override_role() } else { opts }.build();
+        self.dials.insert(opts.connection_id(), dial);
+        opts
     }
 }
 
@@ -234,10 +257,22 @@ impl NetworkBehaviour for Punching {
                 self.circuits.insert(new.connection_id, circuit);
                 self.lead(new.connection_id);
             }
-            FromSwarm::ConnectionEstablished(new) => drop(self.dials.remove(&new.connection_id)),
-            FromSwarm::ConnectionClosed(closed) => drop(self.circuits.remove(&closed.connection_id)),
+            FromSwarm::ConnectionEstablished(new) => {
+                let (peer, address) = (new.peer_id, new.endpoint.get_remote_address().clone());
+                // The other side's dial may come between two of this side's.
+                let is_awaited = self.dials.values().any(|it| it.peer == peer)
+                    || self.holes.closed().any(|it| it.peer == peer && it.address == address);
+                if self.dials.remove(&new.connection_id).is_some() || is_awaited && new.endpoint.is_listener() {
+                    let hole = Hole { peer, address, leads: !is_dialer(new.endpoint) };
+                    self.holes.on_punched(new.connection_id, hole);
+                }
+            }
+            FromSwarm::ConnectionClosed(closed) => {
+                self.circuits.remove(&closed.connection_id);
+                self.holes.on_closed(closed.connection_id);
+            }
             FromSwarm::DialFailure(failure) => match self.dials.remove(&failure.connection_id) {
-                Some(Dial { circuit, leads: true, .. }) => self.lead(circuit),
+                Some(Dial { circuit: Some(circuit), leads: true, .. }) => self.lead(circuit),
                 Some(Dial { peer, .. }) => self.take_turn(peer),
                 None => {}
             },

@@ -27,7 +27,8 @@ impl<M: Machine> Node<M> {
         let new_sockets = &self.swarm.behaviour().opener.new_sockets;
         let socket = socket_of(remote).map(|remote| new_sockets.take(remote)).unwrap_or_default();
         self.wire.replace_silent(self.now(), connection, socket, self.reach.is_client());
-        self.reach.on_connected(node, connection, socket_of(remote));
+        let is_hole = self.swarm.behaviour().circuits.inner.punching.open_holes().any(|it| it == connection);
+        self.reach.on_connected(node, connection, socket_of(remote), is_hole);
         if self.reach.is_relay(connection) {
             self.wire.watch(connection);
         }

@@ -13,7 +13,7 @@ use crate::transport::CircuitParts;
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Circuits {
     pub relay: Client,
-    punching: Punching,
+    pub punching: Punching,
 }
 
 impl Circuits {

@@ -73,6 +73,8 @@ pub struct Reach {
     pub lacks_port: bool,
     /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
     neighbours: Vec<Contact>,
+    /// Whether it was a relayed peer with no relay at the last heartbeat.
+    was_alone: bool,
     /// Where other machines dial those neighbours that they can.
     outside: FxHashMap<NodeId, SocketAddr>,
 }
@@ -114,7 +116,7 @@ impl Reach {
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
         let (relays, circuits, links, timed_out, outside) = Default::default();
-        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours, outside }
+        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours, was_alone: false, outside }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -211,10 +213,14 @@ impl Reach {
         }
     }
 
+    fn lacks_relay(&self) -> bool {
+        matches!(&self.reachability, Reachability::RelayedPeer(it) if it.lacks_relay(Instant::now()))
+    }
+
     /// `remote` is `None` for a circuit.
-    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, remote: Option<SocketAddr>) {
+    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, remote: Option<SocketAddr>, is_hole: bool) {
         let has_circuit = self.circuits.values().any(|dialed| dialed.relayed_peer == node && dialed.is_open);
-        if let Some(socket) = remote.filter(|_| has_circuit) {
+        if let Some(socket) = remote.filter(|_| has_circuit || is_hole && self.lacks_relay()) {
             self.links.add(connection, JoinAddress::new(node, socket).0);
         }
         self.links.on_reached(node);
@@ -318,6 +324,7 @@ impl Reach {
             self.dial_detours(swarm, relayed_peer, relay);
         }
         self.request_reservation(swarm);
+        self.keep_holes(swarm, wire);
         let Reachability::RelayedPeer(relayed_peer) = &mut self.reachability else { return };
         let due = relayed_peer.poll(Instant::now(), *swarm.local_peer_id(), self.key);
         let Some(Reservation { relay, connection, .. }) = &relayed_peer.reservation else {
@@ -340,6 +347,18 @@ impl Reach {
         // Holes can be punched only while the router keeps a place for the listening port.
         if let Some(connection) = spare.and_then(|relay| self.connect(swarm, relay)) {
             wire.keep_connection(connection);
+        }
+    }
+
+    /// Without a relay no hole can be agreed on, so the open ones do not time out, and the closed ones are dialed again.
+    fn keep_holes(&mut self, swarm: &mut Swarm<Behaviour>, wire: &Wire) {
+        let punching = &mut swarm.behaviour_mut().circuits.inner.punching;
+        let is_alone = self.relayed_peer().is_some_and(|it| it.reservation.is_none());
+        if std::mem::replace(&mut self.was_alone, is_alone) || is_alone {
+            punching.open_holes().for_each(|hole| wire.set_irreplaceable(hole, is_alone));
+        }
+        if self.lacks_relay() {
+            punching.reopen_holes();
         }
     }
 

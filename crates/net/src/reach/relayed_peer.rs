@@ -137,6 +137,11 @@ impl RelayedPeer {
         due
     }
 
+    /// Whether it has had no relay for longer than it takes to find another.
+    pub fn lacks_relay(&self, now: Instant) -> bool {
+        self.had_relay.is_none_or(|at| now - at > DIAL_TIMEOUT)
+    }
+
     pub fn has_failed(&self, relay: NodeId) -> bool {
         self.failed.contains(&relay)
     }

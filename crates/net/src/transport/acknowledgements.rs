@@ -47,6 +47,13 @@ impl Descriptor {
         None
     }
 
+    /// Sets how long what the socket sends may go unacknowledged.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn set_user_timeout(&self, timeout: Duration) {
+        #[cfg(target_os = "linux")]
+        self.0.upgrade().into_iter().for_each(|open| super::socket::set_user_timeout(*open, timeout));
+    }
+
     /// `None` if the system does not tell.
     pub fn progress(&self) -> Option<Progress> {
         #[cfg(target_os = "linux")]

@@ -5,6 +5,8 @@ use libp2p::tcp::tokio::TcpStream;
 use libp2p::{Transport, tcp};
 
 #[cfg(target_os = "linux")]
+pub(super) use self::linux::set_user_timeout;
+#[cfg(target_os = "linux")]
 use super::slow_start::Stream;
 use crate::open_files;
 
@@ -33,7 +35,8 @@ pub fn sockets() -> Boxed<Stream> {
 #[cfg(target_os = "linux")]
 mod linux {
     use std::io;
-    use std::os::fd::AsRawFd;
+    use std::os::fd::{AsRawFd, RawFd};
+    use std::time::Duration;
 
     use nix::libc::{self, c_int};
     use socket2::Socket;
@@ -51,7 +54,7 @@ mod linux {
         let outcomes = [
             ("TCP_USER_TIMEOUT", socket.set_tcp_user_timeout(Some(USER_TIMEOUT))),
             ("TCP_NOTSENT_LOWAT", socket.set_tcp_notsent_lowat(MOST_UNSENT_BYTES)),
-            ("TCP_RTO_MAX_MS", cap_retransmission_wait(socket)),
+            ("TCP_RTO_MAX_MS", set_time(socket.as_raw_fd(), TCP_RTO_MAX_MS, LONGEST_RETRANSMISSION_WAIT)),
             ("TCP_CONGESTION", avoid_bbr(socket)),
         ];
         for (option, outcome) in outcomes {
@@ -71,13 +74,19 @@ mod linux {
         socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
     }
 
-    fn cap_retransmission_wait(socket: &Socket) -> io::Result<()> {
-        let ms = LONGEST_RETRANSMISSION_WAIT.as_millis() as c_int;
+    pub fn set_user_timeout(descriptor: RawFd, timeout: Duration) {
+        if let Err(error) = set_time(descriptor, libc::TCP_USER_TIMEOUT, timeout) {
+            tracing::debug!(%error, "a connection keeps its TCP_USER_TIMEOUT");
+        }
+    }
+
+    fn set_time(descriptor: RawFd, option: c_int, time: Duration) -> io::Result<()> {
+        let ms = time.as_millis() as c_int;
         let (value, length) = ((&raw const ms).cast(), size_of::<c_int>() as libc::socklen_t);
-        // SAFETY: the descriptor is open while `socket` is borrowed, and `value` points to `length` bytes.
-        #[allow(unsafe_code, reason = "no library wraps this option yet")]
+        // SAFETY: `value` points to `length` bytes. The call touches no other memory, whatever the descriptor.
+        #[allow(unsafe_code, reason = "no library wraps TCP_RTO_MAX_MS yet")]
         let status =
-            unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) };
+            unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, value, length) };
         if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 

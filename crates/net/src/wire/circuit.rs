@@ -8,9 +8,12 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::NodeId;
 
 use super::Wire;
+use crate::settings::USER_TIMEOUT;
 
 /// How often [`Wire::heartbeat`] is called, while any channel has a heartbeat.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+/// By then routers have forgotten a silent connection, and let its ports be used for another.
+const LONGEST_CUT: Duration = Duration::from_secs(900);
 
 impl Wire {
     /// Starts heartbeats on a connection, so that both sides drop it within seconds if the other falls silent.
@@ -41,6 +44,13 @@ impl Wire {
         if let Some(channel) = self.channels.get_mut(&connection).filter(|channel| channel.has_stream()) {
             channel.keep();
             channel.fill_pause(self.edge.as_deref());
+        }
+    }
+
+    /// A connection that could not be made anew must outlast a cut.
+    pub fn set_irreplaceable(&self, connection: ConnectionId, is_irreplaceable: bool) {
+        if let Some(channel) = self.channels.get(&connection) {
+            channel.silence.socket.set_user_timeout(if is_irreplaceable { LONGEST_CUT } else { USER_TIMEOUT });
         }
     }
 
