@@ -154,6 +154,15 @@ mod tests {
     }
 
     #[test]
+    fn steady_streams_leave_a_third_of_the_link_for_bulk() {
+        let mut budget = UplinkBudget::new(Time::ZERO);
+        for (borne_out, is_spent) in [(0.64, false), (0.66, true)] {
+            budget.claims = Claims { named: 1.0, borne_out };
+            assert_eq!(budget.is_spent(), is_spent);
+        }
+    }
+
+    #[test]
     fn it_pays_for_each_copy_that_is_filling_and_most_for_a_repair() {
         let waiting: [&[Class]; 3] = [&[Class::Decode], &[Class::Background; 2], &[Class::Repair]];
         assert_eq!(waiting.map(|it| delayed_rows(55, 0, it)), [3.0, 35.0, 163.0]);
