@@ -49,8 +49,11 @@ impl<E> Outbox<E> {
         }
     }
 
-    /// Follows what the peer has learnt of its uplink.
-    pub fn set_uplink(&mut self, mbit: f32, burst_bytes: Option<u32>) {
+    /// Follows what the peer has learnt of its uplink. A link that is faster than was believed is free sooner.
+    pub fn set_uplink(&mut self, now: Time, mbit: f32, burst_bytes: Option<u32>) {
+        if mbit > self.link.up_mbit && self.free_at > now {
+            self.free_at = now + (self.free_at - now).mul_f32(self.link.up_mbit / mbit);
+        }
         self.link.up_mbit = mbit;
         self.longest_burst = burst_bytes.map_or(Duration::MAX, |bytes| self.link.up_time(bytes));
     }

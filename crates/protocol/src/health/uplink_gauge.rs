@@ -2,6 +2,9 @@
 //!
 //! A slow reader and a thin uplink both hold rows back. But a queue on the uplink delays the packets to *every* node, so the estimate falls
 //! only while nobody gets any promptly, not even a neighbour that is pinged to find out. It rises while the link is full and has no queue.
+//!
+//! A delay, as on poor Wi-Fi or a longer route, looks like a jam too. So the estimate rises quickly again, unless the link was surely given
+//! more than it carried. And a queue drains once the estimate has fallen, so lateness that stays level is no queue.
 
 use std::time::Duration;
 
@@ -19,8 +22,20 @@ const JAM_REPORTS: u32 = 3;
 const FULL: f32 = 0.75;
 /// The estimate falls to this share of what a jammed link carried, so that its queue drains.
 const AFTER_JAM: f32 = 0.9;
-/// With the `n`th report of a full link since the last jam, it rises by `n²` times this: a fifth in 10 s, and tenfold in 22.
+/// Near a proven limit, it rises by `n²` times this with the `n`th report of a full link since the last jam: a fifth in 10 s.
 const GROWTH: f32 = 1e-5;
+/// Elsewhere it rises by this factor with each: tenfold in little over 2 s.
+const QUICK_GROWTH: f32 = 1.3;
+/// Rates that differ by less than this factor are the same limit.
+const SAME_LIMIT: f32 = 1.3;
+/// A link was surely too slow if it was given this many times what it carried.
+const OVERLOAD: f32 = 1.15;
+/// TCP holds back a few packets for other reasons than a lack of room.
+const BACKLOG_BYTES: u32 = 4 << 10;
+/// Packets that have been equally late for this long, with none held back, meet no queue of this peer's making.
+const STANDING: Duration = Duration::from_secs(3);
+/// If they are so for this long, the estimate's falls have not helped, and are undone when that ends.
+const FELL_IN_VAIN: Duration = Duration::from_secs(12);
 /// Clients shun a thin link, and may never fill it. So the estimate also doubles in this time.
 const DOUBLING: Duration = Duration::from_secs(300);
 const LEAST_MBIT: f32 = 0.1;
@@ -33,16 +48,41 @@ pub(crate) struct UplinkGauge {
     /// The most that one report has counted since the last jam. `None` where the system reports nothing.
     shown_bytes: Option<u32>,
     reported: Time,
-    /// The start of the reports in a row in which every machine's packets have met a queue.
-    queued_since: Option<Time>,
+    /// For how long the link had been kept busy by then, at the estimate's speed.
+    busy: Duration,
+    spell: Option<Spell>,
+    /// The estimate goes back to this while no packet is late, even if the link is not full.
+    former_mbit: f32,
     jam: Option<Jam>,
+    limit: Option<Limit>,
     full_reports: u32,
+}
+
+/// Reports in a row in which every machine's packets have been late.
+#[derive(Clone, Copy)]
+struct Spell {
+    since: Time,
+    least_queue: Duration,
+    /// The estimate before it.
+    former_mbit: f32,
+    /// See [`FELL_IN_VAIN`].
+    is_delay: bool,
+}
+
+/// What the link carried in its last jam.
+#[derive(Clone, Copy)]
+struct Limit {
+    mbit: f32,
+    is_proven: bool,
 }
 
 /// Reports in a row in which the link was given more than it carried.
 struct Jam {
     reports: u32,
     best_mbit: f32,
+    /// The sum of what it was given beyond [`OVERLOAD`], and whether TCP always held more.
+    overload_mbit: f32,
+    has_backlog: bool,
     /// One machine alone could be slow by itself.
     first_witness: SourceIp,
     has_second_witness: bool,
@@ -59,14 +99,17 @@ pub(crate) enum Finding {
 
 impl UplinkGauge {
     pub fn new(now: Time, told_mbit: f32) -> UplinkGauge {
-        let (shown_bytes, queued_since, jam, full_reports) = Default::default();
+        let (shown_bytes, busy, spell, former_mbit, jam, limit, full_reports) = Default::default();
         UplinkGauge {
             told_mbit,
             mbit: told_mbit,
             shown_bytes,
             reported: now,
-            queued_since,
+            busy,
+            spell,
+            former_mbit,
             jam,
+            limit,
             full_reports,
         }
     }
@@ -80,43 +123,88 @@ impl UplinkGauge {
         self.shown_bytes.map(|bytes| bytes.max(LEAST_BURST_BYTES))
     }
 
-    /// Takes what each connection has delivered since the last report.
-    pub fn observe(&mut self, now: Time, deliveries: &[Delivery]) -> Option<Finding> {
+    /// Takes what each connection has delivered since the last report, and for how long the link has been kept `busy` in all.
+    pub fn observe(&mut self, now: Time, deliveries: &[Delivery], busy: Duration) -> Option<Finding> {
         let period = now - std::mem::replace(&mut self.reported, now);
+        let given_mbit =
+            self.mbit * to_ms(busy - std::mem::replace(&mut self.busy, busy)) / to_ms(period).max(1.0);
         self.raise(period.div_duration_f32(DOUBLING).exp2());
         let bytes = deliveries.iter().map(|it| it.bytes).fold(0, u32::saturating_add);
         let unsent_bytes = deliveries.iter().map(|it| it.unsent_bytes).fold(0, u32::saturating_add);
         let mbit = transfer_ms(bytes, 1.0) / to_ms(period).max(1.0);
         let is_full = mbit >= FULL * self.mbit;
         self.shown_bytes = self.shown_bytes.max((bytes > 0).then_some(bytes));
-        let (jam, queued_since) = (self.jam.take(), self.queued_since.take());
-        let since = queued_since.unwrap_or(now.saturating_sub(period));
+        let (jam, last_spell) = (self.jam.take(), self.spell);
+        let since = last_spell.map_or(now.saturating_sub(period), |spell| spell.since);
         let Some(queue) = common_queue(deliveries, now - since + period) else {
+            if !deliveries.is_empty() {
+                self.spell = None;
+                self.mbit = self.mbit.max(self.former_mbit.min(QUICK_GROWTH * self.mbit));
+            }
             if is_full {
-                self.full_reports = self.full_reports.saturating_add(1);
-                self.raise(1.0 + GROWTH * (self.full_reports as f32).powi(2));
+                self.on_full(mbit);
             }
             return None;
         };
-        self.queued_since = Some(since);
+        let former_mbit = self.mbit.max(std::mem::take(&mut self.former_mbit));
+        let spell =
+            self.spell.get_or_insert(Spell { since, least_queue: queue, former_mbit, is_delay: false });
+        spell.least_queue = spell.least_queue.min(queue);
+        let has_grown = queue > spell.least_queue + LONG_QUEUE;
+        let level_for = if has_grown { Duration::ZERO } else { now - since };
+        spell.is_delay |= level_for >= FELL_IN_VAIN;
+        if spell.is_delay {
+            (self.former_mbit, self.limit) = (spell.former_mbit, None);
+        }
+        let has_backlog = unsent_bytes > BACKLOG_BYTES;
+        if level_for >= STANDING && is_full && !has_backlog && given_mbit > FULL * mbit {
+            self.limit = None;
+            self.on_full(mbit);
+            return None;
+        }
         // Acknowledgements also wait on a busy downlink. Then TCP still takes all that it is given.
-        if queued_since.is_none() || !is_full && unsent_bytes == 0 || mbit >= FULL * self.told_mbit {
+        if last_spell.is_none() || !is_full && !has_backlog || mbit >= FULL * self.told_mbit {
             return None;
         }
         let witnesses = || deliveries.iter().filter(|it| it.queue > LONG_QUEUE).map(|it| it.to);
         let first_witness = witnesses().next()?;
-        let mut jam =
-            jam.unwrap_or(Jam { reports: 0, best_mbit: 0.0, first_witness, has_second_witness: false });
+        let mut jam = jam.unwrap_or(Jam {
+            reports: 0,
+            best_mbit: 0.0,
+            overload_mbit: 0.0,
+            has_backlog,
+            first_witness,
+            has_second_witness: false,
+        });
         jam.reports += 1;
         jam.best_mbit = jam.best_mbit.max(mbit);
+        jam.overload_mbit += given_mbit - OVERLOAD * mbit;
+        jam.has_backlog &= has_backlog;
         jam.has_second_witness |= witnesses().any(|to| to != jam.first_witness);
         if jam.reports < JAM_REPORTS || !jam.has_second_witness {
             return (self.jam.insert(jam).reports == 1).then_some(Finding::Doubt);
         }
+        let same =
+            self.limit.filter(|it| (it.mbit / jam.best_mbit).max(jam.best_mbit / it.mbit) < SAME_LIMIT);
+        let is_overloaded = jam.overload_mbit > 0.0;
+        let is_proven = jam.has_backlog && (is_overloaded || has_grown)
+            || same.is_some_and(|it| it.is_proven || jam.has_backlog || is_overloaded);
+        self.limit = Some(Limit { mbit: jam.best_mbit, is_proven });
         self.mbit = (AFTER_JAM * jam.best_mbit).max(LEAST_MBIT).min(self.mbit);
         (self.shown_bytes, self.full_reports) = (Some(bytes), 0);
-        tracing::debug!(mbit = self.mbit, ?queue, "the uplink carries less than was believed");
+        tracing::debug!(mbit = self.mbit, ?queue, is_proven, "the uplink carries less than was believed");
         Some(Finding::Thin { backlog: queue + from_ms(transfer_ms(unsent_bytes, self.mbit)) })
+    }
+
+    /// The link has carried so many `mbit`, which is about all that it was believed to, and has no queue.
+    fn on_full(&mut self, mbit: f32) {
+        self.full_reports = self.full_reports.saturating_add(1);
+        self.limit.take_if(|limit| mbit.min(self.mbit) > SAME_LIMIT * limit.mbit && limit.is_proven);
+        if self.limit.is_some_and(|limit| limit.is_proven) {
+            self.raise(1.0 + GROWTH * (self.full_reports as f32).powi(2));
+        } else {
+            self.raise(QUICK_GROWTH.max(mbit / self.mbit));
+        }
     }
 
     fn raise(&mut self, factor: f32) {
@@ -146,7 +234,7 @@ mod tests {
     }
 
     fn report(gauge: &mut UplinkGauge, deliveries: &[Delivery]) -> Option<Finding> {
-        gauge.observe(gauge.reported + DELIVERY_PERIOD, deliveries)
+        gauge.observe(gauge.reported + DELIVERY_PERIOD, deliveries, gauge.busy + DELIVERY_PERIOD)
     }
 
     /// Sends bulk at the estimate, and a trickle to a second node, over a link with 200 ms of buffer. Gives the share that was used.
@@ -156,7 +244,8 @@ mod tests {
             let given_ms = queue_ms + PERIOD_MS * gauge.mbit() / real_mbit;
             let sent_ms = given_ms.min(PERIOD_MS);
             (queue_ms, used_ms) = ((given_ms - sent_ms).min(200.0), used_ms + sent_ms);
-            let bulk = delivery(1, real_mbit * sent_ms / PERIOD_MS, queue_ms, u32::from(queue_ms == 200.0));
+            let bulk =
+                delivery(1, real_mbit * sent_ms / PERIOD_MS, queue_ms, 30_000 * u32::from(queue_ms == 200.0));
             report(gauge, &[bulk, delivery(2, 0.001, queue_ms, 0)]);
         }
         used_ms / PERIOD_MS / reports as f32
@@ -174,12 +263,36 @@ mod tests {
         assert_eq!(gauge.mbit(), 100.0);
     }
 
+    /// A wide link carries all of so many `mbit`, each packet `late_ms` late.
+    fn carry(gauge: &mut UplinkGauge, mbit: f32, late_ms: f32, unsent_bytes: u32) {
+        let busy = gauge.busy + DELIVERY_PERIOD.mul_f32(mbit / gauge.mbit());
+        let deliveries = [1, 2].map(|to| delivery(to, mbit / 2.0, late_ms, unsent_bytes));
+        gauge.observe(gauge.reported + DELIVERY_PERIOD, &deliveries, busy);
+    }
+
+    #[test]
+    fn a_wide_link_whose_packets_are_often_late_soon_carries_a_replay() {
+        // Steps alone, and in each second out of two a delay. TCP's window falls short in the first.
+        let (mut gauge, steps_mbit) = (UplinkGauge::new(Time::ZERO, 100.0), 0.3);
+        let late_ms = |report: u32| if report % 8 < 4 { 150.0 } else { 0.0 };
+        for report in 0..80 {
+            carry(&mut gauge, steps_mbit, late_ms(report), if report < 4 { 30_000 } else { 100 });
+        }
+        let mut replayed_mbit = 0.0;
+        for report in 0..24 {
+            let mbit = gauge.mbit().max(steps_mbit);
+            carry(&mut gauge, mbit, late_ms(report), 100);
+            replayed_mbit += (mbit - steps_mbit) * DELIVERY_PERIOD.as_secs_f32();
+        }
+        assert!(replayed_mbit > 5.0, "{replayed_mbit} Mbit in 6 s");
+    }
+
     #[test]
     fn a_thin_link_that_nobody_uses_is_slowly_forgotten_but_is_still_given_little_at_a_time() {
         let mut gauge = UplinkGauge::new(Time::ZERO, 100.0);
         assert_eq!(gauge.burst_bytes(), None);
         fill(&mut gauge, 1.0, 4);
-        gauge.observe(gauge.reported + 1000 * DOUBLING, &[]);
+        gauge.observe(gauge.reported + 1000 * DOUBLING, &[], gauge.busy);
         assert_eq!(gauge.mbit(), 100.0);
         assert!(gauge.burst_bytes().is_some_and(|bytes| bytes < 32_000));
     }
@@ -194,9 +307,19 @@ mod tests {
         assert!(gauge.mbit() < 1.0);
     }
 
-    // Known issue: journal/bugs/net-delay-passes-for-a-thin-uplink.md
     #[test]
-    #[should_panic(expected = "a spell of delay has left")]
+    fn a_route_that_has_become_longer_is_soon_filled_again() {
+        let mut gauge = UplinkGauge::new(Time::ZERO, 18.0);
+        // TCP's window is too small for the new round trip at first.
+        (0..4).for_each(|_| carry(&mut gauge, 1.0, 100.0, 30_000));
+        for _ in 0..24 {
+            let mbit = gauge.mbit();
+            carry(&mut gauge, mbit, 100.0, 0);
+        }
+        assert_eq!(gauge.mbit(), 18.0);
+    }
+
+    #[test]
     fn a_spell_of_delay_and_loss_is_forgotten_within_ten_seconds() {
         let mut gauge = UplinkGauge::new(Time::ZERO, 18.0);
         for (ms, delay_ms, unsent_bytes) in [(20_000.0, 120.0, 8000), (10_000.0, 0.0, 0)] {
