@@ -18,8 +18,23 @@ fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
 
 #[test]
 fn so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun() {
-    for run in runs(include_str!("worlds/slow-prefill.toml")) {
+    // It shares the peer that has slowed, or that peer all but stands still.
+    let world = include_str!("worlds/slow-prefill.toml");
+    let shared = world
+        .replace("[5, 5]", "[5000, 5000]")
+        .replace("at_s = 0.5", "at_s = 20.5")
+        .replace("{ at_s = 0,", "{ at_s = 0, do = 'surge', sessions = 2, for_s = 0 }, { at_s = 20,");
+    for run in runs(&shared).chain(runs(&world.replace("factor = 10", "factor = 100"))) {
         run.must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
+    }
+}
+
+#[test]
+fn a_lone_prompt_that_advances_steadily_on_a_peer_that_has_slowed_is_seen_through() {
+    // Its own work now takes 58 s.
+    let world = include_str!("worlds/slow-prefill.toml");
+    for run in runs(&world.replace("refused_max = 1", "refused_max = 0, first_token_s = 62")) {
+        assert_eq!(run.breaches(), []);
     }
 }
 

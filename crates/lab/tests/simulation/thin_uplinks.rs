@@ -1,6 +1,7 @@
 //! Peers whose uplinks are thin, whether or not they have been told.
 
 use relay_lab::check::check;
+use relay_lab::history::Reason;
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 
@@ -28,5 +29,33 @@ fn peers_that_believe_a_thousand_times_their_uplinks_serve_nearly_as_much_as_tho
 fn a_herd_goes_on_through_first_hops_whose_downlinks_its_own_token_ids_fill() {
     for run in crate::known_issues::runs_of_seeds(include_str!("worlds/thin-first-hops.toml"), 1..5) {
         assert_eq!(run.breaches(), []);
+    }
+}
+
+#[test]
+fn idle_peers_that_have_yet_to_learn_their_uplinks_see_a_long_prompt_through() {
+    // Its rows take 46 s on each link.
+    let world = THIN_UPLINKS
+        .replace("up_mbit = 1,", "up_mbit = 1, told_up_mbit = 1000,")
+        .replace("position_ms = 0.2", "position_ms = 0.02")
+        .replace("open_sessions = 3", "open_sessions = 1")
+        .replace("measure_s = 120", "measure_s = 10")
+        .replace("median = 150, sigma = 1, max = 400", "median = 2500, sigma = 0, max = 2500");
+    for run in crate::known_issues::runs_of_seeds(&world, 1..11) {
+        let session = run.finish().sessions.swap_remove(0);
+        assert!(session.tokens.first().is_some_and(|token| token.ms > 30_000), "{:?}", session.error);
+    }
+}
+
+// Known issue: journal/bugs/net-a-thin-peer-looks-dead-while-it-learns.md
+#[test]
+#[should_panic(expected = "a sound chain was repaired")]
+fn a_peer_that_is_learning_its_uplink_is_not_taken_for_dead() {
+    for run in
+        crate::known_issues::runs(&THIN_UPLINKS.replace("up_mbit = 1,", "up_mbit = 1, told_up_mbit = 1000,"))
+    {
+        let history = run.finish();
+        let mut notices = history.sessions.iter().flat_map(|session| &session.notices);
+        assert!(notices.all(|it| it.reason() != Some(Reason::Repairing)), "a sound chain was repaired");
     }
 }

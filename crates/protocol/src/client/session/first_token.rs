@@ -36,6 +36,8 @@ pub(super) struct Newcomer {
     pub prefill: Duration,
     /// And how long if its hops did not work side by side, as they may not on peers that have other work.
     pub compute: Duration,
+    /// How long it has really taken by itself so far.
+    pub own_time: Duration,
     /// How long an answer from a stranger may take.
     pub timeout: Duration,
     /// How long it takes to open a chain of distant peers. Until then it has not heard from all who might have room.
@@ -62,6 +64,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         WaitReason::Refused { is_full: true, .. } => (!newcomer.is_admitted || is_impatient).then_some(busy),
         // All else soon passes, and is no reason to throw a long prefill away.
         _ if newcomer.is_admitted && is_long_prefill(newcomer.prefill, newcomer.compute) => None,
+        _ if newcomer.is_admitted && newcomer.own_time >= LONG_PREFILL => None,
         // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
         // That is waited for while a first token could still be in time, with a queue of others who waited too.
         WaitReason::Hole(missing) => {
@@ -114,6 +117,7 @@ mod tests {
             max_queue: seconds(12),
             prefill: seconds(60),
             compute: seconds(60),
+            own_time: Duration::ZERO,
             timeout: seconds(1),
             opening: seconds(2),
         };

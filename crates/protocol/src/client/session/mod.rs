@@ -7,6 +7,7 @@ mod first_token;
 mod guesses;
 mod limit;
 mod notices;
+mod own_time;
 mod pace;
 mod replay_progress;
 mod stall;
@@ -22,6 +23,7 @@ use relay_model::{Digest, NotFinite};
 use self::drafting::Drafting;
 use self::limit::Limit;
 use self::notices::Notices;
+use self::own_time::OwnTime;
 use self::standstill::Standstill;
 pub(super) use self::stream::window;
 use self::stream::{Phase, Stream};
@@ -55,6 +57,7 @@ pub(super) struct Session {
     inherited: u32,
     /// The progress of its prefill that the user was last told of.
     prefilled: u32,
+    own_time: OwnTime,
     /// When the client itself last kept it from starting.
     held_back: Time,
     /// When its route last changed.
@@ -89,6 +92,7 @@ impl Session {
             was_repaired: false,
             inherited,
             prefilled: 0,
+            own_time: OwnTime::default(),
             held_back: now,
             rerouted: now,
             is_late_to_start: false,

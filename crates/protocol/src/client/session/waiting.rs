@@ -238,6 +238,8 @@ impl Session {
             return self.fail(now, shared, error);
         }
         self.is_late_to_start |= self.stream.phase == Phase::Admitting && waited >= NEWCOMER_PATIENCE;
+        let others = self.most_others(shared);
+        self.own_time.on_done(now, self.verifier.prefilled(self.stream.length()), others);
         if let Some(error) = first_token::refusal(self.newcomer(now, shared, reason)) {
             let error = match (error, self.notices.recent_hole(now)) {
                 // It is the hole that has left it too little time, and nobody has said that they are full.
@@ -289,6 +291,14 @@ impl Session {
         }
     }
 
+    /// The most other sessions that any of its peers serves.
+    fn most_others(&mut self, shared: &Shared) -> u32 {
+        let crowds = Vec::from_iter(self.verifier.pipelines().flat_map(|pipeline| pipeline.crowds(shared)));
+        let own = |peer| crowds.iter().filter(|it| it.0 == peer).count() as u32;
+        let others = crowds.iter().map(|&(peer, all)| u32::from(all).saturating_sub(own(peer)));
+        others.max().unwrap_or(0)
+    }
+
     fn newcomer(&self, now: Time, shared: &Shared, reason: WaitReason) -> Newcomer {
         let (stream, forecast) = (&self.stream, self.verifier.lead().forecast);
         Newcomer {
@@ -310,6 +320,7 @@ impl Session {
                 _ => stream.prefill_time(shared, forecast),
             },
             compute: from_ms(forecast.compute_ms),
+            own_time: self.own_time.total(),
             timeout: shared.typical_timeout(),
             opening: opening_time(shared),
         }
