@@ -47,8 +47,8 @@ They were not merged. Each answers another question, by another key, and fades b
 | `holdups` | a peer, with a half-life | a last hop that withholds its outputs holds a token up for over 10 s, first on seed 647 |
 | `refusals` | a peer and blocks, until a time | not tried: a session would ask a full peer again at once |
 
-## Left to do
+## Remembering every cut link
 
-When one bridge goes up, so do those of the route's other silent links, but only the first is remembered as cut. A verified session may then not know that it lies across a cut, and start both sides anew for one late answer.
+When one bridge goes up, so do those of the route's other silent links, but at first only that one was remembered as cut. A verified session might then not know that it lies across a cut, and start both sides anew for one late answer.
 With other draws that made world 79 wait over 10 s. Remembering them all (in `bridge_silent_links`) mended it, and took the waits of over 4 s in the first 10,000 worlds from 59 to 32, or to 38 in a redraw.
-That was measured together with [keeping a newcomer's chain](bugs/admission-a-late-answer-passes-for-a-hole.md), and has not been through the gate.
+That was measured together with [keeping a newcomer's chain](bugs/admission-a-late-answer-passes-for-a-hole.md), and has [since landed by itself](bugs/net-only-the-first-cut-link-is-remembered.md).

@@ -78,7 +78,7 @@ impl Pipeline {
         if is_needed && !was_bridged {
             self.state.on_link_failed(now);
             // The row has yet to reach the hops further on, which would each hold it up for as long again.
-            self.replicas.bridge_silent_links();
+            self.replicas.bridge_silent_links().into_iter().for_each(|link| self.cut_links.add(now, link));
         }
     }
 
@@ -148,7 +148,7 @@ mod tests {
     use super::*;
     use crate::activation_log::ActivationLog;
     use crate::client::pipeline::testing::*;
-    use crate::{Class, Message, Output, Spent};
+    use crate::{Class, Message, Output, Span, Spent};
 
     /// Peer 2 reads peer 1, and lacks the awaited row.
     fn waiting() -> Rig {
@@ -210,6 +210,18 @@ mod tests {
             (is_bridged, reader.overruns_ms(&rig.shared, LENGTH, 100.0).1 > 0.0)
         });
         assert_eq!(seen, [(true, false), (false, true)]);
+    }
+
+    #[test]
+    fn links_that_are_bridged_together_are_all_remembered_as_cut() {
+        let spans = [FRONT, Span::new(FRONT.end, BACK.end - 1), Span::new(BACK.end - 1, BACK.end)];
+        let mut rig = Rig::new([1, 2, 3].map(|nth| holder(nth, spans[nth as usize - 1])), &[1, 2, 3]);
+        rig.send_specs();
+        rig.answer(1, 1, LENGTH, 0);
+        let status = Status { source_silent_ms: 100, ..rig.status(3, 1, LENGTH - 1, 0) };
+        rig.tell(at(9000), 3, status);
+        assert!(rig.replica(3).bridge.is_none() && rig.report_silence(9000, 5000));
+        assert!(rig.replica(3).bridge.is_some() && rig.pipeline.is_across_a_cut(at(9000)));
     }
 
     #[test]
