@@ -95,7 +95,7 @@ none by a wrong token in verified blocks:
 | 1192, 2792 | [a session outwaits a convicted sole holder](bugs/a-session-outwaits-a-convicted-sole-holder.md) |
 | 1202 | a newcomer passes a session that lacks a second holder |
 | 1710 | a sole holder has lied, and nobody is left to decide, so the session stalls as an ordinary one would |
-| 1886 | a session waits 27 s while a second holder has vanished and others restart or lie |
+| 1886 | a session waits 27 s while a second holder has vanished and others restart or lie. It was not traced, and the seed has since come to pass |
 
 That mode excuses wrong tokens and errors of a session whose sole holder lied, and has no single lies, since the history does not say whose they were.
 

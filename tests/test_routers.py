@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from harness import MODEL, reference, until
+from harness import MODEL, PATIENCE, reference, until
+from internet import AT_HOME
 from world import all_at_once, check, flow
 
 
@@ -105,7 +106,22 @@ def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
         check(world.generate(machine, 1))
 
 
+def a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes(world):
+    home, housemate = world.internet.home(is_punchable=True, forwarded_port=4001), world.internet.machine()
+    housemate.public_ip = "192.168.0.3"
+    home.router.plug(housemate, "attic", "192.168.0.1", housemate.public_ip)
+    founder = world.serve(home, f"--model {MODEL} --span 0 --listen 0.0.0.0:4001 --announce {home.public_ip}:4001")
+    world.flags = f"--join {founder.latest('listening')['address']}"
+    world.type(housemate, f"serve --join {AT_HOME}:4001 --blocks 0..8").latest("complete")
+    if world.generate(world.internet.server(), 1, tokens=1)[0].child.wait(2 * PATIENCE):
+        raise Apart()
+
+
 STORIES = [
+    pytest.param(
+        a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-housemate-announces-its-home-address.md"),
+    ),
     a_peer_that_joins_on_loopback_serves_other_machines,
     so_it_does_where_its_machine_cannot_call_its_own_outside_address,
     a_link_outlasts_a_cut_with_no_relay_left,

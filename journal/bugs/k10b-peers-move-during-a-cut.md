@@ -23,5 +23,6 @@ Keeping standbys that had not yet reported a row made no clear difference, and w
 
 **Attacked.** Independently, on twelve fresh seeds each, before and after. The test's world healed within 2.7 s on all, against 5.4 s. With all sessions on
 one client nothing was gained: the longest was 4.2 s against 3.0 s, and after a cut of 120 s one seed took 13 to 14 s either way, which was not traced.
+It no longer shows: with one client, the real transport and that cut, seeds 1 to 30 all heal within 2.7 s.
 
 **Cost.** A peer that three clients with a tenth of its replicas have left without a word makes no optional move for up to five minutes. One such client puts it off for a minute.

@@ -8,7 +8,7 @@
 
 **Cause.** The friend remembers only the old port, and cannot be dialed himself.
 
-**Tried.** Nothing yet. A peer could also listen on its old port once that is free.
+**Tried.** Only thought through. While the port stays taken, neither knows a way to the other. A peer could listen on its old port once that is free, or fall back on a port that follows from its identity, which friends would try too.
 
 **Test.** `a_friend_whose_port_was_taken_is_found_without_the_founder` in `tests/test_routers.py`, which is expected to fail.
 

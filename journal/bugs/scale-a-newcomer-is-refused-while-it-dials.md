@@ -12,7 +12,8 @@ refused at 28 s. That changes nothing below a round trip of 2.3 s, and mends see
 
 Seed 15 still fails, and its clients have no whole chain near them. A new client gives a far dial about 4 s, takes those peers for suspects, and closes the chain that they are about to grant.
 It was refused at 28 s, so its far round trip must have been underestimated too. Another session there was told `repairing` when its ring's first hop had not heard the last for 11 s, which is less than a dial.
-Left to try: give a dial to a peer of unknown distance the time that a far one needs.
+Left to try: give a dial to a peer of unknown distance the time that a far one needs. That has little room: in the test's world the sessions that are served wait 27 s in the median, and refusals are due at 28.
+Real dials also end after 5 s, so no process could connect over such a path.
 
 **Test.** For what is mended, `a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once` in `first_token.rs`.
 For what is left, `an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. Its world refuses on each of 20 seeds, as `busy` or as `no_holder`.

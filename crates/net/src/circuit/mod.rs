@@ -4,8 +4,8 @@
 //! goes by wall clocks, and cannot share out a relay's places. The second dials as often as a stranger says.
 
 mod client;
-pub mod messages;
 mod holes;
+pub mod messages;
 mod punching;
 mod relay;
 

@@ -262,7 +262,8 @@ impl NetworkBehaviour for Punching {
                 // The other side's dial may come between two of this side's.
                 let is_awaited = self.dials.values().any(|it| it.peer == peer)
                     || self.holes.closed().any(|it| it.peer == peer && it.address == address);
-                if self.dials.remove(&new.connection_id).is_some() || is_awaited && new.endpoint.is_listener() {
+                if self.dials.remove(&new.connection_id).is_some() || is_awaited && new.endpoint.is_listener()
+                {
                     let hole = Hole { peer, address, leads: !is_dialer(new.endpoint) };
                     self.holes.on_punched(new.connection_id, hole);
                 }

@@ -116,7 +116,18 @@ impl Reach {
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
         let (relays, circuits, links, timed_out, outside) = Default::default();
-        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours, was_alone: false, outside }
+        Reach {
+            reachability,
+            key,
+            relays,
+            circuits,
+            links,
+            timed_out,
+            lacks_port: false,
+            neighbours,
+            was_alone: false,
+            outside,
+        }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -218,7 +229,13 @@ impl Reach {
     }
 
     /// `remote` is `None` for a circuit.
-    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, remote: Option<SocketAddr>, is_hole: bool) {
+    pub fn on_connected(
+        &mut self,
+        node: NodeId,
+        connection: ConnectionId,
+        remote: Option<SocketAddr>,
+        is_hole: bool,
+    ) {
         let has_circuit = self.circuits.values().any(|dialed| dialed.relayed_peer == node && dialed.is_open);
         if let Some(socket) = remote.filter(|_| has_circuit || is_hole && self.lacks_relay()) {
             self.links.add(connection, JoinAddress::new(node, socket).0);

@@ -173,7 +173,8 @@ impl RelayedPeer {
             (f32::from(told.relayed_percent) - self.relayed_share * 100.0).abs()
                 > 0.75 * f32::from(NOTABLE_PERCENT)
         };
-        let address = || through(&outside.map_or_else(|| relay.clone(), |at| JoinAddress::new(relay.id, at).0));
+        let address =
+            || through(&outside.map_or_else(|| relay.clone(), |at| JoinAddress::new(relay.id, at).0));
         self.told
             .is_none_or(is_off)
             .then(|| (address(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))

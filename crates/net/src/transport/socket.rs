@@ -85,8 +85,7 @@ mod linux {
         let (value, length) = ((&raw const ms).cast(), size_of::<c_int>() as libc::socklen_t);
         // SAFETY: `value` points to `length` bytes. The call touches no other memory, whatever the descriptor.
         #[allow(unsafe_code, reason = "no library wraps TCP_RTO_MAX_MS yet")]
-        let status =
-            unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, value, length) };
+        let status = unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, value, length) };
         if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 

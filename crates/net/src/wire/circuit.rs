@@ -50,7 +50,11 @@ impl Wire {
     /// A connection that could not be made anew must outlast a cut.
     pub fn set_irreplaceable(&self, connection: ConnectionId, is_irreplaceable: bool) {
         if let Some(channel) = self.channels.get(&connection) {
-            channel.silence.socket.set_user_timeout(if is_irreplaceable { LONGEST_CUT } else { USER_TIMEOUT });
+            channel.silence.socket.set_user_timeout(if is_irreplaceable {
+                LONGEST_CUT
+            } else {
+                USER_TIMEOUT
+            });
         }
     }
 
