@@ -88,12 +88,16 @@ def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
         raise Apart() from None
 
 
+def is_served_through_a_relay(world, machine):
+    until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
+    check(world.generate(machine, 1))
+
+
 def a_peer_that_joins_on_loopback_serves_other_machines(world):
     founder = found_alone(world)
     world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("circuit")
     for machine in (world.internet.server(), founder.machine):
-        until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
-        check(world.generate(machine, 1))
+        is_served_through_a_relay(world, machine)
 
 
 def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
@@ -102,8 +106,7 @@ def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
     outside = f"--join {founder.latest('listening')['address']}"
     world.type(home, "serve --join localhost:4001 --blocks 0..8").latest("circuit")
     for machine, world.flags in [(client, outside), (home, "--join localhost:4001")]:
-        until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
-        check(world.generate(machine, 1))
+        is_served_through_a_relay(world, machine)
 
 
 def a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes(world):

@@ -32,7 +32,7 @@ pub use relayed_peer::RelayedPeer;
 use relayed_peer::{Due, Reservation};
 use rustc_hash::FxHashMap;
 
-use crate::address::{circuit, dialable, multiaddr, peer_id};
+use crate::address::{circuit, dialable, multiaddr, peer_id, through};
 use crate::behaviour::Behaviour;
 use crate::circuit::{self, Reply};
 use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
@@ -463,7 +463,10 @@ impl Reach {
         if let Some((&connection, Relay { contact, .. })) = best {
             swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(contact.id), connection);
             let reservation = Reservation::new(contact.clone(), connection, asked);
-            relayed_peer.reservation.insert(reservation).outside = self.outside.get(&contact.id).copied();
+            let reservation = relayed_peer.reservation.insert(reservation);
+            if let Some(&at) = self.outside.get(&contact.id) {
+                reservation.address = through(&JoinAddress::new(contact.id, at).0);
+            }
         }
     }
 }

@@ -1,7 +1,6 @@
 //! The state of a peer that cannot be dialed: its reservation at a relay, and what its advert says about the relay.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use libp2p::PeerId;
@@ -13,7 +12,7 @@ use crate::address::{node_id, through};
 use crate::call::Call;
 use crate::circuit::RESERVATION_LASTS;
 use crate::settings::DIAL_TIMEOUT;
-use crate::{About, JoinAddress, SwarmKey, peer_name};
+use crate::{About, SwarmKey, peer_name};
 
 /// By this node's own monotonic clock, whatever the relay says.
 const RENEW_EVERY: Duration = Duration::from_secs(RESERVATION_LASTS.as_secs() / 3);
@@ -57,8 +56,8 @@ pub enum Due {
 pub struct Reservation {
     pub relay: Contact,
     pub connection: ConnectionId,
-    /// Where others dial a relay that this peer calls on loopback.
-    pub outside: Option<SocketAddr>,
+    /// What the advert says. It differs from where this peer calls a relay on its own machine.
+    pub address: Address,
     asked: Instant,
     /// How long the relay took to agree, once it has.
     round_trip: Option<Duration>,
@@ -70,7 +69,8 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
-        Reservation { relay, connection, outside: None, asked, round_trip: None, passed: asked, check: None }
+        let address = through(&relay);
+        Reservation { relay, connection, address, asked, round_trip: None, passed: asked, check: None }
     }
 
     fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
@@ -165,7 +165,7 @@ impl RelayedPeer {
 
     /// What its advert should now say, if that has changed.
     pub fn news(&mut self) -> Option<(Address, Circuit)> {
-        let Reservation { relay, outside, round_trip, .. } = self.reservation.as_ref()?;
+        let Reservation { address, round_trip, .. } = self.reservation.as_ref()?;
         let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
         let relayed_percent =
             (self.relayed_share * 100.0 / f32::from(NOTABLE_PERCENT)).round() as u8 * NOTABLE_PERCENT;
@@ -173,11 +173,9 @@ impl RelayedPeer {
             (f32::from(told.relayed_percent) - self.relayed_share * 100.0).abs()
                 > 0.75 * f32::from(NOTABLE_PERCENT)
         };
-        let address =
-            || through(&outside.map_or_else(|| relay.clone(), |at| JoinAddress::new(relay.id, at).0));
         self.told
             .is_none_or(is_off)
-            .then(|| (address(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+            .then(|| (address.clone(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
     }
 }
 

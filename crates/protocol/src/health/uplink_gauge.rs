@@ -77,6 +77,7 @@ struct Limit {
 }
 
 /// Reports in a row in which the link was given more than it carried.
+#[derive(Default)]
 struct Jam {
     reports: u32,
     best_mbit: f32,
@@ -168,14 +169,7 @@ impl UplinkGauge {
         }
         let witnesses = || deliveries.iter().filter(|it| it.queue > LONG_QUEUE).map(|it| it.to);
         let first_witness = witnesses().next()?;
-        let mut jam = jam.unwrap_or(Jam {
-            reports: 0,
-            best_mbit: 0.0,
-            overload_mbit: 0.0,
-            has_backlog,
-            first_witness,
-            has_second_witness: false,
-        });
+        let mut jam = jam.unwrap_or(Jam { has_backlog, first_witness, ..Jam::default() });
         jam.reports += 1;
         jam.best_mbit = jam.best_mbit.max(mbit);
         jam.overload_mbit += given_mbit - OVERLOAD * mbit;
@@ -184,16 +178,21 @@ impl UplinkGauge {
         if jam.reports < JAM_REPORTS || !jam.has_second_witness {
             return (self.jam.insert(jam).reports == 1).then_some(Finding::Doubt);
         }
-        let same =
-            self.limit.filter(|it| (it.mbit / jam.best_mbit).max(jam.best_mbit / it.mbit) < SAME_LIMIT);
-        let is_overloaded = jam.overload_mbit > 0.0;
-        let is_proven = jam.has_backlog && (is_overloaded || has_grown)
-            || same.is_some_and(|it| it.is_proven || jam.has_backlog || is_overloaded);
+        let is_proven = self.is_proven_by(&jam, has_grown);
         self.limit = Some(Limit { mbit: jam.best_mbit, is_proven });
         self.mbit = (AFTER_JAM * jam.best_mbit).max(LEAST_MBIT).min(self.mbit);
         (self.shown_bytes, self.full_reports) = (Some(bytes), 0);
         tracing::debug!(mbit = self.mbit, ?queue, is_proven, "the uplink carries less than was believed");
         Some(Finding::Thin { backlog: queue + from_ms(transfer_ms(unsent_bytes, self.mbit)) })
+    }
+
+    /// Whether a `jam`, whose queue `has_grown` or not, shows the true limit of the link.
+    fn is_proven_by(&self, jam: &Jam, has_grown: bool) -> bool {
+        let same =
+            self.limit.filter(|it| (it.mbit / jam.best_mbit).max(jam.best_mbit / it.mbit) < SAME_LIMIT);
+        let is_overloaded = jam.overload_mbit > 0.0;
+        jam.has_backlog && (is_overloaded || has_grown)
+            || same.is_some_and(|it| it.is_proven || jam.has_backlog || is_overloaded)
     }
 
     /// The link has carried so many `mbit`, which is about all that it was believed to, and has no queue.
