@@ -4,6 +4,7 @@
 //! goes by wall clocks, and cannot share out a relay's places. The second dials as often as a stranger says.
 
 mod client;
+mod holes;
 pub mod messages;
 mod punching;
 mod relay;
