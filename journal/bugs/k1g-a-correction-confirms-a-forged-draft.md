@@ -10,9 +10,8 @@ with the true prefix, and has not yet heard of the first hop's mismatch.
 
 **Fix.** A replica that has had drafts names the prefix of each row that it confirms (`tell_client` in `protocol/src/server/replica/inputs.rs`). The client counts that only once its own tokens have led to the same prefix.
 
-**Test.** `the_row_of_another_token_confirms_no_draft_of_the_session_s_own` in `protocol/src/client/replica/vouching.rs`. The whole sequence has no test.
+**Test.** `the_row_of_another_token_confirms_no_draft_of_the_session_s_own` in `protocol/src/client/replica/vouching.rs`. `protocol/tests/strangers/draft_confirmations.rs` plays the whole sequence.
 
 **Cost.** After a change of source, a few small messages in place of one.
 
-**The fix has a fault of its own, which is not mended.** The client keeps 128 such words, and each poll repeats them under a new serial. After about nine polls with no token the list is full, so after a further change of source
-the awaited row's word is dropped. That may be why two sessions of [the audit](../audit.md) waited over 40 s, though no trace has shown it. Commit d24311d08d93bb5c47b9f3e6a6480c62e64c9530 mends it and has a test. It is in the history and not in the tree, since it has yet to pass the gate.
+The fix had [a fault of its own](drafts-polls-crowd-out-a-confirmation.md).

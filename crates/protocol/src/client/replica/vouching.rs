@@ -75,7 +75,7 @@ impl Vouching {
 }
 
 /// A peer's word that the source of the spec with this `serial` has sent the rows before `end`, the last of them with this `prefix`.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(in crate::client) struct Named {
     pub serial: u32,
     pub end: u32,
@@ -88,8 +88,9 @@ pub(in crate::client) struct NamedRows(Vec<Named>);
 
 impl NamedRows {
     pub fn add(&mut self, named: Named) {
-        if self.0.len() < MOST_NAMED && !self.0.contains(&named) {
-            self.0.push(named);
+        match self.0.iter_mut().find(|it| (it.end, it.prefix) == (named.end, named.prefix)) {
+            Some(known) => known.serial = known.serial.max(named.serial),
+            None => self.0.push(named),
         }
     }
 
@@ -99,6 +100,7 @@ impl NamedRows {
                 vouching.on_confirmed(serial, end);
             }
         }
+        self.0.truncate(MOST_NAMED);
     }
 }
 
@@ -106,6 +108,16 @@ impl NamedRows {
 mod tests {
     use super::*;
     use crate::activation_log::tests::tokens;
+
+    #[test]
+    fn words_about_later_rows_never_crowd_out_the_awaited_one() {
+        let mut vouching = Vouching::Inherited { serial: 5, end: Some(3), confirmed: 0 };
+        let (mut named, own) = (NamedRows::default(), tokens([1, 2, 3]));
+        (4..1000).for_each(|end| named.add(Named { serial: 4, end, prefix: 1 }));
+        named.add(Named { serial: 5, end: 3, prefix: own.prefix_at(2) });
+        named.settle(&own, &mut vouching);
+        assert!(vouching.covers(2) && named.0.len() == MOST_NAMED);
+    }
 
     #[test]
     fn the_row_of_another_token_confirms_no_draft_of_the_session_s_own() {
