@@ -13,7 +13,7 @@ use crate::time::to_ms;
 use crate::{Advert, Coordinates, Span};
 
 /// A herd is spread over at least this many holders where there are so many, since one of them may be away at the loss.
-const FEWEST_HEIRS: usize = 3;
+pub(super) const FEWEST_HEIRS: usize = 3;
 /// A failover to another region costs this many round trips there: the switch, and the first tokens.
 const DETOUR_ROUND_TRIPS: f32 = 4.0;
 /// Peers differ in speed by less than this factor, unless one has been slowed down or lies.

@@ -5,13 +5,14 @@
 
 use rand::seq::IndexedRandom;
 
-use super::copies::would_be_ready;
+use super::copies::{FEWEST_HEIRS, would_be_ready};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::random::Mechanism;
 use crate::{Advert, Span};
 
-/// A span needs no tap if this share of the holders of its middle block hold all of it.
+/// A span needs no tap if this share of the holders of its middle block hold all of it, and enough of those would be left to share
+/// a herd if one were lost. No tap can be added later.
 const COMMON_SPAN: f32 = 0.25;
 /// What a holder counts for if a copy would not be ready there.
 const COLD_HOLDER: f32 = 0.125;
@@ -34,7 +35,7 @@ pub(super) fn choose(
         others.iter().filter(|it| it.0.covers(Span::new(start, end))).map(|it| it.1).sum::<f32>()
     };
     let (middle, whole) = (span.start + span.len() / 2, holders(span.start, span.end));
-    if whole >= COMMON_SPAN * holders(middle, middle + 1) {
+    if whole >= COMMON_SPAN * holders(middle, middle + 1) && whole > FEWEST_HEIRS as f32 {
         return None;
     }
     let gain = |tap| holders(span.start, tap).min(holders(tap, span.end)) - whole;
@@ -88,8 +89,13 @@ mod tests {
     }
 
     #[test]
+    fn there_is_one_where_a_single_loss_would_leave_too_few_holders_of_the_whole_span() {
+        assert_eq!(taps(&[ALL, ALL, ALL, FRONT, BACK]), [Some(4)]);
+    }
+
+    #[test]
     fn there_is_none_where_many_hold_the_whole_span_or_no_two_could_share_it() {
-        assert_eq!(taps(&[ALL, FRONT, BACK]), [None]);
+        assert_eq!(taps(&[ALL, ALL, ALL, ALL, FRONT, BACK]), [None]);
         assert_eq!(taps(&[Span::new(0, 3), Span::new(3, 6), Span::new(6, 8)]), [None]);
     }
 }
