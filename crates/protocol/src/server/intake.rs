@@ -11,7 +11,7 @@ use super::promise::Promise;
 use super::replica::{Heritage, Replica};
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
-use crate::limits::SHORT_PREFILL;
+use crate::limits::{BULK_MEMORY, SHORT_PREFILL};
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::{
@@ -120,6 +120,7 @@ impl Server {
         let uplink_ms = self.uplink.ahead_ms(replica, row_ms);
         let lacking = replica.promised().saturating_sub(replica.inputs.end());
         let downlink_ms = self.downlink_queue_ms(
+            now,
             replica.open.span,
             stream_class(replica.class(), replica.spec.demand),
             lacking,
@@ -307,6 +308,7 @@ impl Server {
             demand,
             is_continued,
             queue_ms: quote_ms(work_ms, send_ms).max(self.downlink_queue_ms(
+                now,
                 span,
                 stream_class(class, demand),
                 rows,
@@ -324,15 +326,26 @@ impl Server {
 
     /// How long `rows` inputs of `span` would share the downlink with the bulk of all but the replica `own`. Background work holds up
     /// only its like.
-    fn downlink_queue_ms(&self, span: Span, class: Class, rows: u32, own: Option<ReplicaId>) -> f32 {
+    fn downlink_queue_ms(
+        &self,
+        now: Time,
+        span: Span,
+        class: Class,
+        rows: u32,
+        own: Option<ReplicaId>,
+    ) -> f32 {
         if span.start == 0 || rows <= BACKGROUND_ROWS {
             return 0.0;
         }
         let bytes = |rows: u32| rows as f32 * self.out.outbox.position_bytes as f32;
-        // Rows that have only been promised may never come.
+        // Rows that have only been promised may never come. But a herd's specs all come before any of its rows, and one that is
+        // not counted among its like would be let in whole.
+        let is_expected = |it: &Replica| {
+            class.max(it.stream_class()) <= Class::Repair && now - it.lease.progressed() < BULK_MEMORY
+        };
         let others = self.table.live.values().filter(|it| {
             it.lease.is_live()
-                && it.inputs.end() > 0
+                && (it.inputs.end() > 0 || is_expected(it))
                 && it.open.span.start > 0
                 && (it.spec.class != Class::Background || class == Class::Background)
                 && Some(it.spec.id) != own

@@ -98,3 +98,17 @@ fn a_replay_that_is_still_arriving_counts_in_the_quote_for_the_next() {
     let queue_ms = bench.give(node(2), &second).unwrap().queue_ms;
     assert!(queue_ms > 800, "{queue_ms}");
 }
+
+#[test]
+fn a_downlink_s_quotes_count_a_herd_before_its_rows_come_but_not_for_long_without_them() {
+    let mut bench = Bench::new();
+    let call = |bench: &mut Bench, client| {
+        let mut spec = bench.spec(ROWS, REPAIR);
+        (spec.open.as_mut().unwrap().span.start, spec.demand.rank) = (2, u64::MAX);
+        bench.call_on(node(client), spec, 0)
+    };
+    let quotes = [1, 2, 3].map(|client| call(&mut bench, client));
+    assert!(matches!(quotes, [Some(0), Some(9..=11), None]), "{quotes:?}");
+    bench.wait(1.1);
+    assert!(matches!(call(&mut bench, 4), Some(0..=4)));
+}
