@@ -57,3 +57,33 @@ fn a_session_that_starves_beside_a_peer_with_room_is_not_passed_there() {
     }
     assert!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_none(), "a newcomer went first");
 }
+
+#[test]
+fn a_new_holder_waits_for_those_who_starve_where_the_others_have_kv_cache_but_take_no_newcomer() {
+    for is_short in [false, true] {
+        let (mut other, mut bench) = (Bench::of(node(2)), Bench::new());
+        for _ in 0..8 * u8::from(is_short) {
+            other.say(node(1), Message::Starving(Starving { span: BLOCKS, demand: demand(100) }));
+            other.wait(1.0);
+        }
+        let Advert { cache_positions, load: Load { cost, .. }, .. } = **other.peer.advert();
+        let config = PeerConfig {
+            node: node_config(PEER, Vec::new()),
+            address: contact(PEER).address,
+            holding: Holding::Pinned(BLOCKS),
+            cache_positions,
+            cost,
+            stride: 1,
+            started_ms: 1_000_000,
+            has_run_before: false,
+        };
+        bench.peer = Peer::new(bench.now, config);
+        bench.say(other.id(), Message::Ping { stamp: 0, advert: Some(other.peer.advert().clone()) });
+        while bench.peer.advert().state != PeerState::Serving {
+            bench.wait(0.1);
+        }
+        assert_eq!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_none(), is_short);
+        bench.wait(1.6);
+        assert!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_some());
+    }
+}
