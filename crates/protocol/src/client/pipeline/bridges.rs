@@ -231,7 +231,7 @@ mod tests {
             let mut target = replicas.route.clone();
             target[place] = replicas.target[0];
             replicas.set_target(target);
-            replicas.switch(LENGTH, LENGTH - 1, true);
+            replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, true);
             rig.send_awaited_row();
             assert_eq!(rig.passed_on(), None);
         }

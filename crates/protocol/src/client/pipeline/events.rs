@@ -422,7 +422,7 @@ mod tests {
             rig.aim_at(&[3]);
             let replicas = &mut rig.pipeline.replicas;
             replicas.set_target(vec![replicas.target[0], replicas.route[1]]);
-            replicas.switch(LENGTH, LENGTH - 1, false);
+            replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, false);
             rig.send_specs();
             rig.quote(3, 0);
             rig.send_specs();

@@ -396,7 +396,7 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
         self.flow.drop_rows_of_leavers(progress, &self.replicas);
-        self.replicas.switch(length, self.outputs().end().max(progress.awaited()), is_repair);
+        self.replicas.switch(now, length, self.outputs().end().max(progress.awaited()), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();

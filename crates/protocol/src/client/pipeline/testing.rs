@@ -34,7 +34,7 @@ impl Rig {
     pub fn move_to(&mut self, route: &[u8], is_repair: bool) {
         self.aim_at(route);
         let replicas = &mut self.pipeline.replicas;
-        replicas.switch(LENGTH, LENGTH - 1, is_repair);
+        replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, is_repair);
         replicas.iter_mut().for_each(|replica| replica.on_token(LENGTH));
     }
 

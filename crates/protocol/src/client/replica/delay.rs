@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::limits::LONGEST_QUEUE;
+use crate::limits::{LONGEST_QUEUE, POLL_PERIOD};
 use crate::time::to_ms;
 
 /// Work that takes up to this many times its prediction is not stuck.
@@ -93,8 +93,11 @@ impl Delays {
     }
 
     /// It owes nothing outside the route. But if it comes back in this wait, it has used up that much of its allowance.
-    pub fn on_left_route(&mut self) {
-        self.earlier_compute_ms += std::mem::take(&mut self.compute).ms;
+    /// That includes the time of the poll that it left unanswered, or it could escape blame by missing one now and then.
+    pub fn on_left_route(&mut self, now: Time) {
+        let Overrun { ms, busy } = std::mem::take(&mut self.compute);
+        let unanswered = busy.map_or(Duration::ZERO, |(since, _)| (now - since).min(*POLL_PERIOD.end()));
+        self.earlier_compute_ms += ms + to_ms(unanswered);
     }
 
     /// It has been told to read another source, which is not to blame for the wait so far.
@@ -180,6 +183,19 @@ mod tests {
     #[test]
     fn only_work_that_is_far_slower_than_predicted_overruns() {
         assert_eq!([0, 10, 40, 100].map(overrun_ms), [900.0, 600.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn a_hop_that_comes_back_no_further_answers_for_the_poll_that_it_missed_but_not_for_a_whole_freeze() {
+        let idle = Advance { done: 0, available: 0, expected_ms: 0.0 };
+        let overrun_ms = |silent_ms| {
+            let (mut delays, left) = (Delays::default(), Time::ZERO + Duration::from_millis(silent_ms));
+            delays.on_status(Time::ZERO, Advance { available: 1, ..idle }, idle, 0.0);
+            delays.on_left_route(left);
+            delays.on_status(left, Advance { available: 1, ..idle }, idle, 0.0);
+            delays.overruns_ms(|| 0.0).0
+        };
+        assert_eq!([500, 20_000].map(overrun_ms), [500.0, to_ms(*POLL_PERIOD.end())]);
     }
 
     #[test]
