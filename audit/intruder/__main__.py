@@ -67,7 +67,7 @@ class Intruder:
                 stream.write(m.message(m.PONG, body[2 : m.take_varint(body, 2)[1]], b"\0", self.own_advert()))
             elif self.listener and body[1] == m.SPEC:
                 id_and_serial = body[2 : m.take_numbers(body, 2, 4)[1]]
-                stream.write(m.message(m.STATUS, id_and_serial, bytes(8), m.idle_load(200_000)))
+                stream.write(m.message(m.STATUS, id_and_serial, bytes([0, 0, 0, 0, 0, 100, 0, 0, 0]), m.idle_load(200_000)))
                 if self.span and (source := m.source_in(body)):
                     self.sources.put_nowait(source)
 

@@ -39,8 +39,8 @@ advert only seconds later. Never taking the last session needs no count, but ref
 
 **Test.** `the_holders_that_are_left_have_room_for_each_whole_session` and the test after it, in `crates/lab/tests/simulation/admission.rs`, and those in `server/places.rs`.
 
-**Attacked.** Not independently. The burst's world was first written with downlinks of a tenth of the uplinks. There a session waited 10.6 s during the others' prompts, long before the loss. On 12 seeds
-that happened once, and nine times before this and other changes. It was not traced.
+**Attacked.** Not independently. In the burst's world a session waited 10.6 s during the others' prompts, long before the loss. The test was first committed with wider downlinks, which hid that.
+It was [another bug](client-replays-flood-a-downlink.md), and the test has its own links back.
 
 **Cost.** A full swarm admits up to one session fewer on each holder, or two while another's reserve is in use. That is a tenth to a fifth of them where a holder has room for only six or eight, and does not show in `chats`.
 One seed of the small `overload` refused 64% for 62%, at the same 3,180 tokens a second.

@@ -24,7 +24,8 @@ pub(crate) struct Feed {
     pub takes_drafts: bool,
     /// It has sent nothing since it was started. Its reader may know the drafts to be wrong, and drop any message that has one.
     is_new: bool,
-    mbit: f32,
+    /// The reader's rate limit.
+    pub mbit: f32,
     /// When the reader's rate limit lets more bulk go.
     pub rested: Time,
     /// The most rows in its next message of bulk. It doubles with each.

@@ -202,8 +202,7 @@ fn the_holders_that_are_left_have_room_for_each_whole_session() {
 fn so_they_have_where_sessions_came_all_at_once_or_differ_in_length() {
     let world = include_str!("worlds/scraps.toml").replace("up_mbit = 20", "up_mbit = 1000");
     let world = world.replace("measure_s = 260", "measure_s = 140");
-    let burst = world.replace("for_s = 100", "for_s = 5").replace("down_mbit = 100", "down_mbit = 1000");
-    nobody_starves(&burst, 2);
+    nobody_starves(&world.replace("for_s = 100", "for_s = 5"), 2);
     let world = world.replace("2000, sigma = 0, max = 2000", "1500, sigma = 0.5, max = 3000");
     nobody_starves(&world.replace("sessions = 35", "sessions = 45"), 3);
 }

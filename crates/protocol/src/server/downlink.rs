@@ -2,7 +2,7 @@
 //!
 //! Each source sends as fast as its own uplink allows, so a few together can fill the reader's downlink. Steps and specs
 //! would then queue behind them, the peer would be suspected, and the repairs would bring more bulk. So the reader names a
-//! rate in each subscription, and the rates add up to less than the link.
+//! rate in each subscription, or in its status if the client is the sender, and the rates add up to less than the link.
 
 use crate::config::transfer_ms;
 use crate::{Class, Demand};
@@ -61,6 +61,11 @@ impl Downlink {
             _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
         share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
+    }
+
+    /// A rate as a share of the whole link.
+    pub fn percent(&self, mbit: f32) -> u8 {
+        (100.0 * mbit / self.mbit).round() as u8
     }
 
     fn bulk_mbit(&self) -> f32 {

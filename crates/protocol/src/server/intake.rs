@@ -127,7 +127,10 @@ impl Server {
             Some(id),
         );
         let queue_ms = self.batcher.ahead_ms(self.conditions(), replica).max(uplink_ms).max(downlink_ms);
-        self.out.outbox.reply(now, replica.client, replica.status(now, queue_ms, self.load()));
+        let load = self.load();
+        let replica = self.table.live.get_mut(&id).expect("just seen");
+        let downlink_percent = replica.ration_client(&self.out.downlink);
+        self.out.outbox.reply(now, replica.client, replica.status(now, queue_ms, downlink_percent, load));
     }
 
     /// Admits a standby that is called on, or a replica whose lease has ended.

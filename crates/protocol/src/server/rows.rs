@@ -96,8 +96,8 @@ impl Server {
             steady_mbit,
             self.table.live.values().filter(|it| is_filling(it)).map(|it| it.stream_class()),
         );
-        for replica in self.table.live.values_mut().filter(|it| is_filling(it)) {
-            replica.adjust_rate(now, &mut self.out);
-        }
+        let filling = self.table.live.values_mut().filter(|it| is_filling(it));
+        let untold = filling.filter_map(|it| it.adjust_rate(now, &mut self.out).then_some(it.spec.id));
+        untold.collect::<Vec<_>>().into_iter().for_each(|id| self.send_status(now, id));
     }
 }

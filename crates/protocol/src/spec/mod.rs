@@ -125,6 +125,8 @@ pub struct Status {
     pub copied: u32,
     /// How long its catching up, and the sending of its outputs, will wait for other sessions' work.
     pub queue_ms: u32,
+    /// The share of its peer's downlink that the client's own replay may take.
+    pub downlink_percent: u8,
     /// For how long its source has left a subscription unanswered.
     pub source_silent_ms: u32,
     /// It was given inputs that contradict earlier ones, and has not computed them.

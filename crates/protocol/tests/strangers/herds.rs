@@ -112,3 +112,21 @@ fn a_downlink_s_quotes_count_a_herd_before_its_rows_come_but_not_for_long_withou
     bench.wait(1.1);
     assert!(matches!(call(&mut bench, 4), Some(0..=4)));
 }
+
+#[test]
+fn clients_that_replay_their_own_rows_share_the_downlink_and_are_told_when_their_shares_change() {
+    let mut bench = Bench::new();
+    let [first, _, third] = [1, 2, 3].map(|client| {
+        let mut spec = bench.spec(ROWS, REPAIR);
+        (spec.open.as_mut().unwrap().span.start, spec.demand.rank) = (2, u64::MAX);
+        let status = bench.give(node(client), &spec).unwrap();
+        let (values, hash) = (vec![1.0; MODEL.info().width].into(), chain(MODEL.info().id, 2, &[]));
+        bench.say(node(client), inputs(spec.id, Rows { values, hash, ..tokens(1, 0..1) }));
+        status.downlink_percent
+    });
+    let told = bench.wait(0.5).into_iter().find_map(|sent| match sent {
+        (to, Message::Status(status)) if to == node(1) => Some(status.downlink_percent),
+        _ => None,
+    });
+    assert!(matches!((first, third, told), (70..=85, 20..=28, Some(20..=28))), "{first} {third} {told:?}");
+}

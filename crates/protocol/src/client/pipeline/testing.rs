@@ -80,6 +80,7 @@ impl Rig {
             computed: rows,
             copied: 0,
             queue_ms,
+            downlink_percent: 100,
             source_silent_ms: 0,
             has_mismatch: false,
             has_tap: true,

@@ -38,12 +38,13 @@ impl Feeder {
         self.feed.iter_mut().for_each(|feed| feed.rewind(position));
     }
 
-    /// Starts from what the replica has `received`, at first and whenever rows were lost.
+    /// Starts from what the replica has `received`, at first and whenever rows were lost. Bulk then goes at `mbit`.
     pub(super) fn on_status(&mut self, received: u32, has_lost_rows: bool, mbit: f32) {
         if self.feed.is_none() || has_lost_rows {
             self.feed =
                 Some(Feed::new(Subscription { serial: 0, from: received, class: Class::Background, mbit }));
         }
+        self.feed.iter_mut().for_each(|feed| feed.mbit = mbit);
     }
 
     /// The feed, unless it has reached `end`.

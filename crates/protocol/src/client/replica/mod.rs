@@ -25,6 +25,7 @@ use self::vouching::{Named, NamedRows, Vouching};
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
+use crate::config::transfer_ms;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
 use crate::step::Step;
@@ -504,6 +505,20 @@ impl Replica {
         self.exchange.asked_at(1)
     }
 
+    /// How far the replica itself answers for the client's rows, which it lets come at `mbit`, and what each may take on the way.
+    fn owed_inputs(&self, shared: &Shared, status: &Status, mbit: f32) -> (u32, f32) {
+        let is_resent = self.span.start > 0 && self.received < self.owed_until;
+        let receive_ms = |mbit| transfer_ms(shared.config.position_bytes, mbit);
+        let link_ms = shared.own_row_ms().max(receive_ms(self.advert.link.down_mbit))
+            + shared.path_row_ms(&self.advert);
+        // It answers for the rows that its rate holds back, as far as its quote does not excuse it.
+        let is_rationed = status.received < self.feeder.until()
+            && self.span.start > 0
+            && receive_ms(mbit) > TOLERATED_SLOWNESS * link_ms;
+        let owed_until = self.owed_until.max(if is_rationed { self.feeder.until() } else { 0 });
+        (owed_until, if is_resent || is_rationed { link_ms } else { 0.0 })
+    }
+
     /// Takes a status. `upstream` is how far its source has computed, and how long that peer takes to send a row.
     pub fn on_status(
         &mut self,
@@ -528,7 +543,8 @@ impl Replica {
             Reply::Stale => self.exchange.finds_lost_rows(status.serial, status.received),
             Reply::Unasked => false,
         };
-        self.feeder.on_status(status.received, has_lost_rows, self.advert.link.down_mbit);
+        let mbit = self.advert.link.down_mbit * f32::from(status.downlink_percent.clamp(1, 100)) / 100.0;
+        self.feeder.on_status(status.received, has_lost_rows, mbit);
         let row_ms =
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
         // Work beyond the output that the client waits for is no progress, whatever the peer says of it.
@@ -543,11 +559,10 @@ impl Replica {
         if has_lost_rows || self.span.start == 0 {
             self.owed_until = self.owed_until.max(sent.fed);
         }
-        let is_resent = self.span.start > 0 && self.received < self.owed_until;
-        let link_ms = if is_resent { shared.own_row_ms() + shared.path_row_ms(&self.advert) } else { 0.0 };
+        let (owed_until, link_ms) = self.owed_inputs(shared, status, mbit);
         let compute = Advance {
             done,
-            available: available.max(self.owed_until.min(most)),
+            available: available.max(owed_until.min(most)),
             expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
         };
         if let Some(Awaited::Bulk { received, streams }) = awaited {

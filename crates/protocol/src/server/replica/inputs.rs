@@ -8,7 +8,7 @@ use super::streams::{Inlet, Watch};
 use crate::activation_log::Rejected;
 use crate::feed::{BACKGROUND_ROWS, OVERDUE_STEPS};
 use crate::limits::LEASE;
-use crate::server::downlink;
+use crate::server::downlink::{self, Downlink};
 use crate::server::out::Out;
 use crate::step::{MOST_DRAFTS, Step};
 use crate::time::{from_ms, to_ms};
@@ -53,11 +53,22 @@ impl Replica {
         downlink::stream_class(self.spec.class, self.spec.demand)
     }
 
-    /// Tells its source if its share of the downlink has changed.
-    pub fn adjust_rate(&mut self, now: Time, out: &mut Out) {
-        if self.inlet.is_subscribed && out.downlink.is_outdated(self.stream_class(), self.inlet.mbit) {
+    /// Tells its source if its share of the downlink has changed. True if the sender is its client, which needs a status for that.
+    pub fn adjust_rate(&mut self, now: Time, out: &mut Out) -> bool {
+        let is_outdated = out.downlink.is_outdated(self.stream_class(), self.inlet.mbit);
+        if is_outdated && self.inlet.is_subscribed {
             self.subscribe(now, out, false);
         }
+        is_outdated && !self.inlet.is_subscribed && self.acknowledged > 0
+    }
+
+    /// Gives its client's replay a share of the downlink, in percent. Tokens are too small to need one.
+    pub fn ration_client(&mut self, downlink: &Downlink) -> u8 {
+        let mbit = downlink.rate_mbit(self.stream_class());
+        if !self.inlet.is_subscribed {
+            self.inlet.mbit = mbit;
+        }
+        if self.open.span.start == 0 { 100 } else { downlink.percent(mbit) }
     }
 
     /// Takes rows from its client, or from the source that its client has named.

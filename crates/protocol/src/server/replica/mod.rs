@@ -168,7 +168,7 @@ impl Replica {
         self.open.span.start > 0 && self.inputs.end() + BACKGROUND_ROWS < length
     }
 
-    pub fn status(&self, now: Time, queue_ms: f32, load: Load) -> Message {
+    pub fn status(&self, now: Time, queue_ms: f32, downlink_percent: u8, load: Load) -> Message {
         let copy = self.readers.iter().find(|reader| reader.key == (self.client, self.spec.id));
         Message::Status(Box::new(Status {
             id: self.spec.id,
@@ -178,6 +178,7 @@ impl Replica {
             computed: self.settled(),
             copied: copy.map_or(0, |reader| reader.feed.committed(&self.outputs)),
             queue_ms: queue_ms as u32,
+            downlink_percent,
             source_silent_ms: self.source_silence(now).as_millis().try_into().unwrap_or(u32::MAX),
             has_mismatch: self.has_mismatch,
             has_tap: self.tapped.is_some(),

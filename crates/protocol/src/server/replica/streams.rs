@@ -12,7 +12,7 @@ pub(super) struct Inlet {
     /// Subscriptions before this one were to earlier sources.
     pub first_serial: u32,
     pub is_subscribed: bool,
-    /// The rate that its source was last told.
+    /// The rate that its source was last told, or before that its client.
     pub mbit: f32,
     pub unanswered_since: Option<Time>,
     /// When it last subscribed, and when its source last sent it rows.
