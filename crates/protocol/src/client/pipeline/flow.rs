@@ -364,7 +364,7 @@ mod tests {
         let last = replicas.route[1];
         rig.aim_at(&[4]);
         rig.pipeline.replicas.target.push(last);
-        rig.pipeline.replicas.switch(LENGTH, LENGTH - 1, true);
+        rig.pipeline.replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, true);
         rig
     }
 
