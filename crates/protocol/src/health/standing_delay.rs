@@ -20,6 +20,8 @@ struct LateAnswers {
     first: Time,
     last: Time,
     delay: Duration,
+    /// How long the last of them took.
+    latest: Duration,
 }
 
 impl StandingDelay {
@@ -28,9 +30,14 @@ impl StandingDelay {
     }
 
     pub fn on_late_answer(&mut self, now: Time, asked: Time) {
-        let so_far = self.recent(now).unwrap_or(LateAnswers { first: now, last: now, delay: Duration::ZERO });
-        let delay = if asked >= so_far.first { now - asked } else { Duration::ZERO };
-        self.0 = Some(LateAnswers { last: now, delay: delay.max(so_far.delay), ..so_far });
+        let (first, so_far) = self.recent(now).map_or((now, Duration::ZERO), |it| (it.first, it.delay));
+        let delay = if asked >= first { so_far.max(now - asked) } else { so_far };
+        self.0 = Some(LateAnswers { first, last: now, delay, latest: now - asked });
+    }
+
+    /// How long its last answer took, if that was late. It may only have been frozen.
+    pub fn latest(&self, now: Time) -> Duration {
+        self.recent(now).map_or(Duration::ZERO, |it| it.latest)
     }
 
     /// How long a message to the peer should be expected to queue.
