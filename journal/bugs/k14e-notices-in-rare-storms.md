@@ -41,6 +41,9 @@ Seven seeds of `3000000..3020000` were traced later. One cause is [P9p](p9p-a-br
 **Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
 twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
 
+1016505 came back after a later redraw. Its client, half a second late, spent six of its eight dials on live holders of other blocks, and had asked only 5 of 15 frozen ones when the notice was due. So the sample now has dials of its own once
+the others are used up (`Budget::take_sample_dial`). That leaves the last dials whole, and 2116900 still passes.
+
 **Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. Any change of the protocol redraws its storms, so it also runs a world
 in which one of 300 holders is spared. That has a false `no_holder` on 9 of 20 seeds. What is mended has
 `notices_are_true_and_in_time_where_holders_come_and_go` in `crates/lab/tests/simulation/notices.rs`, and a unit test each in `coverage/mod.rs` and `coverage/presence.rs`.

@@ -29,6 +29,8 @@ pub(super) struct Budget {
     polls: Bucket,
     /// Dials to peers that no session waits for, only to see whether they are there.
     dials: Bucket,
+    /// Those that complete a sample of one block's holders, where other blocks have had the rest.
+    sample_dials: Bucket,
     /// Those that ask the last holders of a block whose others are silent. Nothing else may use these up.
     last_dials: Bucket,
     /// Those that tell holders that a session starves.
@@ -49,6 +51,7 @@ impl Budget {
             questions: bucket(QUESTION_SPACING, QUESTIONS_AT_ONCE),
             polls: bucket(POLL_SPACING, QUESTIONS_AT_ONCE),
             dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
+            sample_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
             last_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
             starving_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
         }
@@ -74,6 +77,11 @@ impl Budget {
     /// Pays for a dial, if there is enough left. The more `slack` the client's lateness calls for, the dearer it is.
     pub fn take_dial(&mut self, now: Time, is_urgent: bool, slack: Duration) -> bool {
         self.dials.take_dial(now, is_urgent, slack)
+    }
+
+    /// The same for a dial without which a hole could not be told.
+    pub fn take_sample_dial(&mut self, now: Time, slack: Duration) -> bool {
+        self.sample_dials.take_dial(now, true, slack)
     }
 
     /// The same for a dial that may yet disprove a hole.

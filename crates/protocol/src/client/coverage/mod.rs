@@ -74,6 +74,8 @@ pub(super) struct Questions {
     pub witnesses: Vec<Arc<Advert>>,
     /// Holders of blocks that have no witness, and whether each is likely to answer.
     pub candidates: Vec<(Arc<Advert>, bool)>,
+    /// Those of them without which too few would have been asked to tell a hole in time.
+    pub sample: Vec<NodeId>,
     /// Holders that have yet to be asked, of blocks that are about to be called a hole.
     pub last_hopes: Vec<Arc<Advert>>,
     /// Blocks for which other holders should be searched.
@@ -156,9 +158,8 @@ impl Coverage {
             watch.on_missed(now);
         }
         let is_last_hope = |&index: &usize| {
-            let Holder { span, answer, .. } = holders[index];
-            let is_due =
-                answer == Answer::Likely || view.detector.wants_probe(now, adverts[index].contact.id);
+            let (Holder { span, answer, .. }, id) = (holders[index], adverts[index].contact.id);
+            let is_due = answer == Answer::Likely || view.detector.wants_probe(now, id);
             let is_deserted = call.deserted.iter().any(|it| it.overlaps(span));
             answer != Answer::Missed && is_due && (is_deserted || overlooked.contains(&index))
         };
@@ -166,7 +167,8 @@ impl Coverage {
         let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
         let candidates = others.into_iter().map(candidate).collect();
         let last_hopes = last_hopes.into_iter().map(|index| adverts[index].clone()).collect();
-        Questions { witnesses, candidates, last_hopes, searches: call.doubtful }
+        let sample = sample.into_iter().map(|index| adverts[index].contact.id).collect();
+        Questions { witnesses, candidates, sample, last_hopes, searches: call.doubtful }
     }
 
     /// The hole that the session waits in, if there is one.

@@ -75,6 +75,11 @@ impl Shared {
                 self.explore_silent(now, &advert, !query.is_told);
             } else if !self.explore(now, &advert, true) {
                 self.coverage.on_rationed(now);
+                if questions.sample.contains(&advert.contact.id)
+                    && self.budget.take_sample_dial(now, self.lag.slack())
+                {
+                    self.ping(now, &advert);
+                }
             }
         }
         if !self.is_bootstrapping() {
