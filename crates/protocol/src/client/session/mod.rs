@@ -277,7 +277,8 @@ impl Session {
             && rested <= now
             && !shared.is_busy(now)
             && !shared.rations_downlink(chains);
-        let price_ms = if is_free { self.verifier.draft_price_ms(self.stream.length()) } else { None };
+        let price_ms =
+            if is_free { self.verifier.draft_price_ms(shared, self.stream.length()) } else { None };
         let window = window(&shared.config, chains);
         drafting.advance(shared, &mut self.stream, price_ms, window);
     }
