@@ -51,7 +51,9 @@ impl Server {
             Ok(granted) => self.obey(now, spec, granted),
             Err(reason) => {
                 tracing::debug!(client = ?owner.0, ?id, ?reason, role = ?spec.role, class = ?spec.class, "refused a replica");
-                self.remove(now, id);
+                // A standby that finds no room to serve is still a copy, which its client may open again.
+                let is_copy = self.table.live.get(&id).is_some_and(|it| it.spec.role == Role::Standby);
+                self.on_close(now, owner.0, id, is_copy && reason != Refusal::NotHeld);
                 self.refuse(now, owner.0, id, reason);
             }
         }

@@ -76,6 +76,16 @@ fn a_cold_copy_is_computed_when_it_is_called_on() {
 }
 
 #[test]
+fn a_cold_copy_keeps_its_inputs_when_a_call_finds_no_room() {
+    let (mut bench, _, copy) = cold_copy();
+    let mut call = ReplicaSpec { serial: 2, role: Role::Active, class: Class::Repair, ..copy };
+    call.demand.expected_length = SMALL_CACHE + 1;
+    assert!(bench.give(CLIENT, &call).is_none());
+    let next = bench.successor(call.id, BLOCKS, STANDBY);
+    assert_eq!(bench.progress(&next), Some((LENGTH, 0)));
+}
+
+#[test]
 fn a_cold_copy_keeps_its_inputs_between_turns() {
     let (mut bench, _, copy) = cold_copy();
     let next = bench.successor(copy.id, BLOCKS, STANDBY);

@@ -67,8 +67,13 @@ impl Pipeline {
                 }
                 let replica = self.replicas.get(id.epoch).expect("just seen");
                 let is_for_now = matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
-                if is_for_now && replica.is_active() && !replica.is_granted() {
-                    replica.set_aside(shared).into_iter().for_each(|it| self.replicas.add(it));
+                if is_for_now
+                    && replica.is_active()
+                    && let Some(kept) = replica.after_refusal(shared, progress.length())
+                {
+                    self.replicas.add(kept);
+                    // Beside a sound route it would be dropped at once, unless it is made a standby.
+                    self.standbys.plan_now(now);
                 }
                 self.on_refused(now, shared, progress, id.epoch, *reason);
             }

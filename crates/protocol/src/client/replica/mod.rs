@@ -61,6 +61,8 @@ pub(super) struct Replica {
     seen_length: u32,
     /// It is a standby that is sent its inputs as they are made, whether or not it computes them.
     is_following: bool,
+    /// The last spec that it has answered made it a standby.
+    stands_by: bool,
     /// The same two figures as it gave them, without what the client has inferred since.
     reported: (u32, u32),
     /// The client has sent it the rows before this one, and by now it must have them or be getting them again.
@@ -168,6 +170,7 @@ impl Replica {
             computed: positions,
             seen_length: 0,
             is_following: false,
+            stands_by: false,
             reported: (0, 0),
             owed_until: 0,
             reused: 0,
@@ -235,16 +238,29 @@ impl Replica {
     /// and retained.
     pub fn set_aside(&self, shared: &mut Shared) -> Option<Replica> {
         let parent = self.parent.filter(|_| self.is_heir && self.has_rows())?;
-        let parent = if self.is_granted() { Parent { id: self.id, ..parent } } else { parent };
+        Some(self.heir(shared, if self.is_granted() { Parent { id: self.id, ..parent } } else { parent }))
+    }
+
+    /// What its peer keeps of it after refusing to make it active, as a replica that has not been asked for.
+    pub fn after_refusal(&self, shared: &mut Shared, length: u32) -> Option<Replica> {
+        if !self.is_granted() {
+            return self.set_aside(shared);
+        }
+        let positions = self.progress(length).0.min(length - 1);
+        (self.stands_by && positions > 0)
+            .then(|| self.heir(shared, Parent { id: self.id, positions, is_kept: false }))
+    }
+
+    fn heir(&self, shared: &mut Shared, parent: Parent) -> Replica {
         let heir =
             Replica::new(shared.next_replica(self.id.session), self.advert.clone(), self.span, Some(parent));
-        Some(Replica {
+        Replica {
             is_heir: true,
             provenance: self.provenance.of_child(),
             tap: self.tap,
             resumes_prefill: self.resumes_prefill,
             ..heir.within(self.reach())
-        })
+        }
     }
 
     pub fn parent(&self) -> Option<Parent> {
@@ -578,6 +594,7 @@ impl Replica {
         let input = Advance { done, available, expected_ms: received as f32 * send_ms };
         self.delays.on_status(now, compute, input, status.queue_ms as f32);
         if reply == Reply::Answer {
+            self.stands_by = sent.wiring.role == Role::Standby;
             self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS >= length);
         }
         self.tap.take_if(|_| !status.has_tap);
