@@ -17,6 +17,9 @@ use crate::random::Mechanism;
 use crate::time::to_ms;
 use crate::{Class, Coordinates, Message, NodeId, Refusal, Status, Time};
 
+/// A copy that has fewer rows than this beyond what was believed changes no plan.
+const NOTABLE_ROWS: u32 = 2 * PAGE_POSITIONS;
+
 impl Pipeline {
     pub fn on_message(
         &mut self,
@@ -201,6 +204,11 @@ impl Pipeline {
         if replica.tap.is_some() && !status.has_tap {
             self.standbys.on_missing(now);
         }
+        // A copy that is filling reports seldom, so a repair may have passed it over for rows that it had by then.
+        let is_further = self.state.is_repairing()
+            && progress.delivered > 0
+            && !replica.is_active()
+            && status.received > replica.progress(length).0 + NOTABLE_ROWS;
         self.note_status(now, shared, progress, status);
         self.time_far_path(now, shared, status, length);
         self.reconcile_at = now;
@@ -217,7 +225,7 @@ impl Pipeline {
             Some(hop) if self.tracer.is_on && asked.is_none() => {
                 self.time_hop(now, shared, hop, status.computed, length)
             }
-            _ if is_news && replica.purpose != Purpose::Standby => self.reconsider_by(now),
+            _ if is_further || is_news && replica.purpose != Purpose::Standby => self.reconsider_by(now),
             _ => {}
         }
     }
