@@ -128,6 +128,8 @@ impl Cover<'_> {
             return (own, false);
         }
         choices.add_holders(hop.span, Role::Active, false);
+        // Sessions have left those, so their room would win the draw. A copy there would then be replaced at the next review.
+        choices.leave_out_holders(|it| self.is_slowed(it.advert, it.span));
         if !shared.config.strategy.cold_copies {
             choices.leave_out_cold();
         }
@@ -204,15 +206,19 @@ impl Cover<'_> {
                 length - copy.progress(length).1,
             )
         });
-        its_ms > to_ms(RISKY_PAUSE).max(SPEEDS_DIFFER * usual_ms) || self.is_slowed(copy)
+        its_ms > to_ms(RISKY_PAUSE).max(SPEEDS_DIFFER * usual_ms) || self.is_slowed(&copy.advert, copy.span)
     }
 
-    /// Whether a copy's peer is far slower than the hop's, and than most holders. It may keep up with its standbys, and would still
+    /// Whether a `peer` is far slower than the hop's, and than most holders of `span`. It may keep up with its standbys, and would still
     /// take seconds over the first steps of a herd.
-    fn is_slowed(&self, copy: &Replica) -> bool {
-        let step_ms = |advert: &Advert| self.shared.cost_model.load(advert).cost.block_ms(1.0);
-        let is_far_faster = |other: &Advert| SPEEDS_DIFFER * step_ms(other) < step_ms(&copy.advert);
-        let holders = || self.shared.discovery.membership().holders(copy.span);
+    fn is_slowed(&self, peer: &Advert, span: Span) -> bool {
+        let block_ms = |advert: &Advert, rows| self.shared.cost_model.load(advert).cost.block_ms(rows);
+        // One that has had only bulk since it slowed down knows little of its steps, and the other way round.
+        let is_far_faster = |other: &Advert| {
+            let mut batches = [1.0, self.progress.length() as f32].into_iter();
+            batches.any(|rows| SPEEDS_DIFFER * block_ms(other, rows) < block_ms(peer, rows))
+        };
+        let holders = || self.shared.discovery.membership().holders(span);
         is_far_faster(&self.hop.advert)
             && 2 * holders().filter(|it| is_far_faster(it)).count() > holders().count()
     }
@@ -323,6 +329,72 @@ mod tests {
             Vec::from_iter(rig.standbys().into_iter().map(|it| it.0))
         });
         assert_eq!(peers, [vec![3, 4], vec![3, 4, 5], vec![2]]);
+    }
+
+    #[test]
+    fn a_peer_that_has_slowed_down_draws_no_copy_for_all_its_room() {
+        let peers = [(1.0, 1.0), (10.0, 1.0), (3.0, 10.0)].map(|(steps, rows)| {
+            let mut empty = slow(2, ALL, 0.0);
+            empty.load.cost.step_ms *= steps;
+            empty.load.cost.position_ms *= rows;
+            let others = [1, 3, 4].map(|name| slow(name, ALL, 0.8));
+            Rig::new(others.into_iter().chain([empty]), &[1]).standbys()[0].0
+        });
+        assert_eq!(peers.map(|name| name == 2), [true, false, false]);
+    }
+
+    #[test]
+    fn a_standby_that_is_refused_as_a_hop_stands_by_again_with_its_rows() {
+        let mut rig = Rig::new([holder(1, ALL), holder(2, ALL), holder(3, ALL)], &[1]);
+        rig.cover(&[2]);
+        rig.send_specs();
+        rig.answer(2, 1, LENGTH - 1, 0);
+        let copy = rig.replica(2).id;
+        let hop = super::super::replicas::Hop { epoch: copy.epoch, peer: id(2), span: ALL };
+        rig.pipeline.replicas.set_target(vec![hop]);
+        rig.send_specs();
+        let (reason, load) = (crate::Refusal::Backlogged, holder(2, ALL).load);
+        let refusal = crate::Message::Refused { id: copy, reason, load };
+        rig.pipeline.on_message(Time::ZERO, &mut rig.shared, &progress(), id(2), &refusal);
+        rig.advance(Time::ZERO);
+        assert!(rig.replica(2).was_standby());
+        assert_eq!(rig.replica(2).parent().map(|it| (it.id, it.positions)), Some((copy, LENGTH - 1)));
+    }
+
+    #[test]
+    fn a_client_that_waits_for_a_core_gives_up_drafts_before_standbys() {
+        let may_draft = [(false, true), (true, false), (true, true)].map(|(is_late, has_standby)| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, ALL)], &[1]);
+            if has_standby {
+                rig.cover(&[2]);
+            }
+            if is_late {
+                rig.shared.run_late();
+            }
+            rig.pipeline.draft_price_ms(&rig.shared).is_some()
+        });
+        assert_eq!(may_draft, [true, true, false]);
+    }
+
+    #[test]
+    fn a_repair_turns_to_a_copy_that_has_filled_since_its_last_status() {
+        let mut far = slow(2, ALL, 0.0);
+        far.load.cost.position_ms *= 4.0;
+        let load = far.load;
+        let mut rig = Rig::new([slow(1, ALL, 0.0), far, slow(3, ALL, 0.0)], &[1]);
+        rig.cover(&[2]);
+        rig.send_specs();
+        let report = |rig: &mut Rig, now, rows| {
+            let status = crate::Status { load, ..rig.status(2, 1, rows, 0) };
+            rig.tell(now, 2, status);
+        };
+        report(&mut rig, Time::ZERO, 100);
+        rig.shared.silence([1]);
+        rig.advance(at(5000));
+        assert_eq!(rig.pipeline.target()[0].peer, id(3));
+        report(&mut rig, at(5001), LENGTH - 200);
+        rig.advance(at(5001));
+        assert_eq!(rig.pipeline.route()[0].peer, id(2));
     }
 
     #[test]
