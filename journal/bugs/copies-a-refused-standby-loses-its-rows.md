@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** In a reading of the code. In three runs of `agents` it happened 44 times, and each time a hop was left without its copy of about 40,000 positions.
+**How it showed.** In a reading of the code. Three runs of `agents`, where a copy has about 40,000 positions, had 44 such refusals.
 
 **Cause.** A peer dropped any replica whose spec it refused, also a standby that a repair or a migration had called on. After a migration its client did not even look for another until its next review.
 

@@ -59,6 +59,10 @@ Every pair that could replace it included one of three other rigs. About a third
 The one rig that held the whole span took 22 of them, many with cold copies. Three of those waited 10.3 to 12.1 s, and one that replayed through three peers 11.5 s. A second tap has not been tried.
 A later draw of that seed has no long wait, though nothing here was mended. Seeds 11 to 13 then had 0, 0 and 1.
 
+The full `chats` had two long waits on seed 9401, of 11.5 and 11.7 s, in 10,233 sessions. In the second, both copies had under half of 2,269 rows a minute after the request, and the replay took 10 s where idle peers need 3.
+In the first both were full and cold, and the planner's figure for computing them rose from 0.6 to 6 s once their peers had answered. That swarm is overloaded with replays: 59% of its follow-ups had no cached tokens,
+and a tenth of the breaks of sessions of over 1,000 positions found a copy still filling. `herd` on seed 7101 and `long-prompts` on 7101 and 7102 had no wait of over 8 s.
+
 **Test.** `a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.

@@ -27,11 +27,40 @@ fn a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling(
     runs(&world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
+// Known issue: journal/bugs/copies-a-long-context-is-uncovered-while-it-is-copied.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_long_context_resumes_in_time_though_its_copy_has_only_begun() {
+    runs(include_str!("worlds/long-context.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/copies-a-loss-between-two-turns.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_follow_up_whose_peer_was_lost_starts_within_ten_seconds() {
+    for run in runs(include_str!("worlds/cold-follow-ups.toml")) {
+        for session in run.finish().sessions.iter().filter(|it| it.turn > Some(0)) {
+            let waited_ms = session.tokens.first().map_or(0, |first| first.ms - session.asked_ms);
+            assert!(waited_ms <= 10_000, "{LONG_WAIT}: {waited_ms} ms");
+        }
+    }
+}
+
 // Known issue: journal/bugs/k7-cold-replay.md
 #[test]
 #[should_panic(expected = "a session waited too long")]
 fn a_large_model_s_session_resumes_in_time_on_a_cold_holder() {
     runs(include_str!("worlds/large-model.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/client-a-spoilt-standby-costs-two-replays.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_standby_that_once_computed_wrongly_costs_no_second_replay() {
+    let world = include_str!("worlds/spoilt-standby.toml");
+    let honest = Vec::from_iter(world.lines().filter(|line| !line.contains(r#""lie""#))).join("\n");
+    runs(&honest).take(2).for_each(|run| run.must_not(Breach::LongWait, "one replay alone is too long"));
+    runs(world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
 // Known issue: journal/bugs/k10-real-cuts.md
