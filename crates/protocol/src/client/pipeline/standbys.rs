@@ -128,15 +128,17 @@ impl Cover<'_> {
             return (own, false);
         }
         choices.add_holders(hop.span, Role::Active, false);
-        // Sessions have left those, so their room would win the draw. A copy there would then be replaced at the next review.
-        choices.leave_out_holders(|it| self.is_slowed(it.advert, it.span));
         if !shared.config.strategy.cold_copies {
             choices.leave_out_cold();
         }
-        // Where no two holders can replace the hop, standbys have to feed each other, and for that they must compute.
-        let standbys = self.draw(&choices).or_else(|| {
-            choices.leave_out_cold();
-            fallback(&choices)
+        // Slowed holders are a last resort. Sessions have left them, so their room would win the draw, again at each review.
+        let sound = choices.without_holders(|it| self.is_slowed(it.advert, it.span));
+        let standbys = sound.into_iter().chain([choices]).find_map(|mut choices| {
+            // Where no two holders can replace the hop, standbys have to feed each other, and for that they must compute.
+            self.draw(&choices).or_else(|| {
+                choices.leave_out_cold();
+                fallback(&choices)
+            })
         });
         let is_lacking = standbys.is_none();
         (standbys, is_lacking)
