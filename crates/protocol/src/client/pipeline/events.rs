@@ -17,6 +17,9 @@ use crate::random::Mechanism;
 use crate::time::to_ms;
 use crate::{Class, Coordinates, Message, NodeId, Refusal, Status, Time};
 
+/// A copy that has fewer rows than this beyond what was believed changes no plan.
+const NOTABLE_ROWS: u32 = 2 * PAGE_POSITIONS;
+
 impl Pipeline {
     pub fn on_message(
         &mut self,
@@ -67,8 +70,13 @@ impl Pipeline {
                 }
                 let replica = self.replicas.get(id.epoch).expect("just seen");
                 let is_for_now = matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
-                if is_for_now && replica.is_active() && !replica.is_granted() {
-                    replica.set_aside(shared).into_iter().for_each(|it| self.replicas.add(it));
+                if is_for_now
+                    && replica.is_active()
+                    && let Some(kept) = replica.after_refusal(shared, progress.length())
+                {
+                    self.replicas.add(kept);
+                    // Beside a sound route it would be dropped at once, unless it is made a standby.
+                    self.standbys.plan_now(now);
                 }
                 self.on_refused(now, shared, progress, id.epoch, *reason);
             }
@@ -196,6 +204,11 @@ impl Pipeline {
         if replica.tap.is_some() && !status.has_tap {
             self.standbys.on_missing(now);
         }
+        // A copy that is filling reports seldom, so a repair may have passed it over for rows that it had by then.
+        let is_further = self.state.is_repairing()
+            && progress.delivered > 0
+            && !replica.is_active()
+            && status.received > replica.progress(length).0 + NOTABLE_ROWS;
         self.note_status(now, shared, progress, status);
         self.time_far_path(now, shared, status, length);
         self.reconcile_at = now;
@@ -212,7 +225,7 @@ impl Pipeline {
             Some(hop) if self.tracer.is_on && asked.is_none() => {
                 self.time_hop(now, shared, hop, status.computed, length)
             }
-            _ if is_news && replica.purpose != Purpose::Standby => self.reconsider_by(now),
+            _ if is_further || is_news && replica.purpose != Purpose::Standby => self.reconsider_by(now),
             _ => {}
         }
     }
@@ -422,7 +435,7 @@ mod tests {
             rig.aim_at(&[3]);
             let replicas = &mut rig.pipeline.replicas;
             replicas.set_target(vec![replicas.target[0], replicas.route[1]]);
-            replicas.switch(LENGTH, LENGTH - 1, false);
+            replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, false);
             rig.send_specs();
             rig.quote(3, 0);
             rig.send_specs();

@@ -25,6 +25,7 @@ use self::vouching::{Named, NamedRows, Vouching};
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
+use crate::config::transfer_ms;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
 use crate::step::Step;
@@ -60,6 +61,8 @@ pub(super) struct Replica {
     seen_length: u32,
     /// It is a standby that is sent its inputs as they are made, whether or not it computes them.
     is_following: bool,
+    /// The last spec that it has answered made it a standby.
+    stands_by: bool,
     /// The same two figures as it gave them, without what the client has inferred since.
     reported: (u32, u32),
     /// The client has sent it the rows before this one, and by now it must have them or be getting them again.
@@ -167,6 +170,7 @@ impl Replica {
             computed: positions,
             seen_length: 0,
             is_following: false,
+            stands_by: false,
             reported: (0, 0),
             owed_until: 0,
             reused: 0,
@@ -234,16 +238,29 @@ impl Replica {
     /// and retained.
     pub fn set_aside(&self, shared: &mut Shared) -> Option<Replica> {
         let parent = self.parent.filter(|_| self.is_heir && self.has_rows())?;
-        let parent = if self.is_granted() { Parent { id: self.id, ..parent } } else { parent };
+        Some(self.heir(shared, if self.is_granted() { Parent { id: self.id, ..parent } } else { parent }))
+    }
+
+    /// What its peer keeps of it after refusing to make it active, as a replica that has not been asked for.
+    pub fn after_refusal(&self, shared: &mut Shared, length: u32) -> Option<Replica> {
+        if !self.is_granted() {
+            return self.set_aside(shared);
+        }
+        let positions = self.progress(length).0.min(length - 1);
+        (self.stands_by && positions > 0)
+            .then(|| self.heir(shared, Parent { id: self.id, positions, is_kept: false }))
+    }
+
+    fn heir(&self, shared: &mut Shared, parent: Parent) -> Replica {
         let heir =
             Replica::new(shared.next_replica(self.id.session), self.advert.clone(), self.span, Some(parent));
-        Some(Replica {
+        Replica {
             is_heir: true,
             provenance: self.provenance.of_child(),
             tap: self.tap,
             resumes_prefill: self.resumes_prefill,
             ..heir.within(self.reach())
-        })
+        }
     }
 
     pub fn parent(&self) -> Option<Parent> {
@@ -504,6 +521,20 @@ impl Replica {
         self.exchange.asked_at(1)
     }
 
+    /// How far the replica itself answers for the client's rows, which it lets come at `mbit`, and what each may take on the way.
+    fn owed_inputs(&self, shared: &Shared, status: &Status, mbit: f32) -> (u32, f32) {
+        let is_resent = self.span.start > 0 && self.received < self.owed_until;
+        let receive_ms = |mbit| transfer_ms(shared.config.position_bytes, mbit);
+        let link_ms = shared.own_row_ms().max(receive_ms(self.advert.link.down_mbit))
+            + shared.path_row_ms(&self.advert);
+        // It answers for the rows that its rate holds back, as far as its quote does not excuse it.
+        let is_rationed = status.received < self.feeder.until()
+            && self.span.start > 0
+            && receive_ms(mbit) > TOLERATED_SLOWNESS * link_ms;
+        let owed_until = self.owed_until.max(if is_rationed { self.feeder.until() } else { 0 });
+        (owed_until, if is_resent || is_rationed { link_ms } else { 0.0 })
+    }
+
     /// Takes a status. `upstream` is how far its source has computed, and how long that peer takes to send a row.
     pub fn on_status(
         &mut self,
@@ -528,7 +559,8 @@ impl Replica {
             Reply::Stale => self.exchange.finds_lost_rows(status.serial, status.received),
             Reply::Unasked => false,
         };
-        self.feeder.on_status(status.received, has_lost_rows, self.advert.link.down_mbit);
+        let mbit = self.advert.link.down_mbit * f32::from(status.downlink_percent.clamp(1, 100)) / 100.0;
+        self.feeder.on_status(status.received, has_lost_rows, mbit);
         let row_ms =
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
         // Work beyond the output that the client waits for is no progress, whatever the peer says of it.
@@ -543,11 +575,10 @@ impl Replica {
         if has_lost_rows || self.span.start == 0 {
             self.owed_until = self.owed_until.max(sent.fed);
         }
-        let is_resent = self.span.start > 0 && self.received < self.owed_until;
-        let link_ms = if is_resent { shared.own_row_ms() + shared.path_row_ms(&self.advert) } else { 0.0 };
+        let (owed_until, link_ms) = self.owed_inputs(shared, status, mbit);
         let compute = Advance {
             done,
-            available: available.max(self.owed_until.min(most)),
+            available: available.max(owed_until.min(most)),
             expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
         };
         if let Some(Awaited::Bulk { received, streams }) = awaited {
@@ -563,6 +594,7 @@ impl Replica {
         let input = Advance { done, available, expected_ms: received as f32 * send_ms };
         self.delays.on_status(now, compute, input, status.queue_ms as f32);
         if reply == Reply::Answer {
+            self.stands_by = sent.wiring.role == Role::Standby;
             self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS >= length);
         }
         self.tap.take_if(|_| !status.has_tap);
