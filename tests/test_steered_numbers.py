@@ -59,3 +59,19 @@ def test_a_model_with_no_number_in_mind_is_led_to_a_valid_one(talker, number):
         answer = json.load(talker.post("chat/completions", messages=ASKED["messages"], response_format=form, temperature=1, seed=seed, max_tokens=900))
         assert "choices" in answer, (seed, answer)
         jsonschema.validate(json.loads(answer["choices"][0]["message"]["content"]), form["schema"])
+
+
+def test_a_number_that_more_digits_make_valid_gets_them(talker):
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 1'}]
+    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field({"enum": [10, 25]})}}
+    answer = json.load(talker.post("chat/completions", **asked, logit_bias={ord("}"): 100, ord("0"): 99}, temperature=0, max_tokens=40))
+    assert answer["choices"][0]["message"]["content"] == "0}"
+
+
+def test_a_model_that_is_only_half_inclined_to_end_a_number_gets_no_exponent_either(talker):
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 3.1'}]
+    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
+    bias = {ord(letter): 50 for letter in "123456789},] \n"}
+    for seed in range(10):
+        answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=2, seed=seed, max_tokens=60))
+        assert answer["error"]["code"] == "schema_not_followed"

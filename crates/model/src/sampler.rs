@@ -67,7 +67,6 @@ impl Sampler {
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
                 let allowed = grammar.allowed(model.info().vocabulary)?;
-                grammar.check_mantissa(model, &allowed, &sampling.adjust(&logits, position, history))?;
                 let mut masked = logits.clone();
                 mask(&mut masked, &allowed);
                 let due = due.filter(|&due| allowed[due as usize]);
@@ -75,6 +74,10 @@ impl Sampler {
                 if !allowed[token as usize] {
                     return Err(grammar.stuck("no token is allowed").into());
                 }
+                let (adjusted, wanted) = (sampling.adjust(&logits, position, history), || {
+                    sampling.pick(&logits, position, history)
+                });
+                grammar.check_mantissa(model, &allowed, token, &adjusted, wanted)?;
                 (token, grammar.advance(token)?)
             }
         };

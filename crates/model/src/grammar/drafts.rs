@@ -14,7 +14,13 @@ impl Grammar {
         let (original, matcher) = (tenant.new_handle(), tenant.new_handle());
         let (lark, banned, end_tokens) = (lark.clone(), banned.clone(), end_tokens.clone());
         let compiled = Arc::new(Compiled { tenant, lark, original, field, banned, end_tokens });
-        Grammar { compiled, matcher, tokens: self.tokens[..self.begun].into(), begun: self.begun }
+        Grammar {
+            compiled,
+            matcher,
+            tokens: self.tokens[..self.begun].into(),
+            begun: self.begun,
+            thwarted: None,
+        }
     }
 
     /// Whether each token may follow `answer`, however that differs from the last call's.

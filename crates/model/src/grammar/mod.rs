@@ -60,6 +60,8 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
+    /// The number that is being written, as it was when the model was first kept from ending it.
+    thwarted: Option<String>,
 }
 
 /// What all answers to one request share.
@@ -138,7 +140,7 @@ impl Compilation<'_> {
         }
         let matcher = self.tenant.new_handle();
         let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thwarted: None }
             .after(&format.begun_json)
     }
 
@@ -265,7 +267,13 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
+        Grammar {
+            compiled: self.compiled.clone(),
+            matcher,
+            tokens: self.tokens.clone(),
+            begun: self.begun,
+            thwarted: self.thwarted.clone(),
+        }
     }
 }
 
