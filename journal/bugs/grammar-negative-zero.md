@@ -8,7 +8,7 @@
 
 **Cause.** Only a `number` with no `enum` had a sign before its zero.
 
-**Fix.** Each zero may have one.
+**Fix.** An integer has one too, if it may be negative. Elsewhere the model is denied the sign, and writes the same value without it.
 
 **Test.** `at_the_edges_of_bounds_and_formats` in `crates/model/src/grammar/tests/spellings.rs`.
 

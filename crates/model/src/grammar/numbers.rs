@@ -67,7 +67,7 @@ fn listed(number: &Number, may_be_rounded: bool) -> Terminal {
         });
     }
     if sign == 0 {
-        return zero();
+        return zero("");
     }
     let with_point_at = |point| exactly(&digits, point);
     let shifts =
@@ -116,12 +116,14 @@ fn within(bounds: &Bounds) -> Terminal {
         };
         ways.extend((!sizes.is_empty()).then(|| Terminal::Regex(format!("{sign}{}", either(sizes)))));
     }
-    ways.extend(bounds.allow(&Decimal::default()).then(zero));
+    // A sign that could lead only to zero would turn a forbidden -5 into that.
+    let has_sign = !is_whole(bounds) || lower.as_ref().is_none_or(|lower| lower.limit.sign < 0);
+    ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if has_sign { "-?" } else { "" })));
     Terminal::AnyOf(ways)
 }
 
-fn zero() -> Terminal {
-    Terminal::Regex(format!(r"-?0(\.0{{1,{MOST_MANTISSA_DIGITS}}})?({})?", exponents(0, 0)))
+fn zero(sign: &str) -> Terminal {
+    Terminal::Regex(format!(r"{sign}0(\.0{{1,{MOST_MANTISSA_DIGITS}}})?({})?", exponents(0, 0)))
 }
 
 /// The positive numbers within the bounds that are multiples of ten to the power of `unit`.
