@@ -227,9 +227,11 @@ impl Line {
 
     fn has_room_for(&self, party: &Party) -> bool {
         let next = party.at(Stage::Waiting).values().next().copied().unwrap_or_default();
-        let least = if next.is_cut_to_fit { next.prompt_tokens } else { next.positions };
-        let may_pass =
-            |owed: &Size| !party.is_spare && party.open() == 0 && least <= owed.positions / FAR_SMALLER;
+        let is_far_smaller = |owed: &Size| {
+            next.positions <= owed.positions / FAR_SMALLER
+                || next.is_cut_to_fit && next.prompt_tokens <= owed.prompt_tokens / FAR_SMALLER
+        };
+        let may_pass = |owed: &Size| !party.is_spare && party.open() == 0 && is_far_smaller(owed);
         let goes_before = |other: &Party| {
             !other.at(Stage::Owed).values().all(may_pass)
                 && (party.is_spare || other.at(Stage::Running).len() <= party.open())
@@ -346,6 +348,19 @@ mod tests {
             started(&join(&mut line, &Account::new("alice"), true, 100))
         });
         assert_eq!(started, [5, MOST_EASY]);
+    }
+
+    #[test]
+    fn a_chat_passes_only_a_chat_whose_prompt_is_far_longer() {
+        let chat = |prompt_tokens| Size { prompt_tokens, positions: 16_000, is_cut_to_fit: true };
+        for (owed, expected) in [(20, Wait), (2000, Go)] {
+            let mut line = shared();
+            let alice = join(&mut line, &Account::new("alice"), false, 2);
+            run(&mut line, &alice);
+            let (bob, _signal) = line.join(&Account::new("bob"), false, chat(owed));
+            assert!(line.claim_room(&bob));
+            assert_eq!(signals(&[line.join(&Account::new("carol"), false, chat(150))]), [expected]);
+        }
     }
 
     #[test]
