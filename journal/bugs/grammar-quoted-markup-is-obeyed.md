@@ -12,4 +12,6 @@
 
 **Test.** `crates/model/src/grammar/tests/quotations.rs`.
 
+**Attacked.** Independently. The flag counted as a letter of a bounded string, and `tool_choice: "none"` forbade a quoted marker. Both are mended.
+
 **Cost.** A model that spells a marker out although it has a token for it makes no call. Markers with no token, such as Gemma's `<tool_call>`, still cannot be quoted.

@@ -7,9 +7,9 @@ use crate::schema::{Choice, in_rust};
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
 use serde_json::Value;
 
-/// One letter of a JSON string. Half of a surrogate pair is none.
-const ANY_LETTER: &str = concat!(
-    r#"(?:[^"\\\x00-\x1F]|\\["\\\x2Fbfnrt]|\\u(?:[0-9a-cefA-CEF][0-9a-fA-F]{3}|[dD][0-7][0-9a-fA-F]{2}"#,
+/// An escaped letter of a JSON string. Half of a surrogate pair is none.
+const ANY_ESCAPE: &str = concat!(
+    r#"(?:\\["\\\x2Fbfnrt]|\\u(?:[0-9a-cefA-CEF][0-9a-fA-F]{3}|[dD][0-7][0-9a-fA-F]{2}"#,
     r"|[dD][89abAB][0-9a-fA-F]{2}\\u[dD][c-fC-F][0-9a-fA-F]{2}))"
 );
 const SHORT_ESCAPES: [(char, char); 8] = [
@@ -89,9 +89,13 @@ impl Spelling {
     }
 
     fn of_length(self, fewest: u64, most: Option<u64>) -> Terminal {
-        let letter = if self == Spelling::Json { ANY_LETTER } else { "(?s:.)" };
+        let letter = match self {
+            Spelling::Json => format!(r#"(?:\x7F?[^"\\\x00-\x1F\x7F]|{ANY_ESCAPE})"#),
+            Spelling::Bare => r"(?:\x7F?[^\x7F])".into(),
+        };
         match (fewest, most.filter(|&most| most < u32::MAX.into())) {
             (0, None) if self == Spelling::Bare => Terminal::any_text(),
+            (0, None) => self.whole(format!(r#"(?:[^"\\\x00-\x1F]|{ANY_ESCAPE})*"#)),
             (_, None) => self.whole(format!("{letter}{{{fewest},}}")),
             (_, Some(most)) => self.whole(format!("{letter}{{{fewest},{most}}}")),
         }
@@ -146,8 +150,9 @@ impl Spelling {
     }
 
     fn text(self, text: &str) -> String {
-        let is_plain =
-            |letter: char| self == Spelling::Bare && letter != FLAG || letter.is_ascii_alphanumeric();
+        let is_plain = |letter: char| {
+            letter.is_ascii_alphanumeric() || self == Spelling::Bare && letter.is_alphanumeric()
+        };
         text.chars()
             .map(|it| if is_plain(it) { escaped(it) } else { self.class(&letters([(it, it)])) })
             .collect()
@@ -156,7 +161,11 @@ impl Spelling {
     /// Any one letter of `class`.
     fn class(self, class: &ClassUnicode) -> String {
         let (mut plain, mut ways) = (class.clone(), Vec::new());
-        if class.iter().any(|range| (range.start()..=range.end()).contains(&FLAG)) {
+        let has = |letter| class.iter().any(|range| (range.start()..=range.end()).contains(&letter));
+        // A marker's token may stand in a string, and its flag is no letter.
+        let flag = if "<[\u{FF5C}".chars().any(has) { r"\x7F?" } else { "" };
+        if has(FLAG) {
+            plain.difference(&letters([(FLAG, FLAG)]));
             plain.union(&letters([(STAND_IN, STAND_IN)]));
         }
         if self == Spelling::Json {
@@ -166,7 +175,7 @@ impl Spelling {
         }
         let ranges = plain.iter().map(|range| format!("{}-{}", escaped(range.start()), escaped(range.end())));
         let ranges = String::from_iter(ranges);
-        ways.extend((!ranges.is_empty()).then(|| format!("[{ranges}]")));
+        ways.extend((!ranges.is_empty()).then(|| format!("{flag}[{ranges}]")));
         either(ways)
     }
 }

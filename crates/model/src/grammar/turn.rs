@@ -70,7 +70,7 @@ fn body_rules(
         Some(_) => format!(
             "WORDS: TEXT & ~(TEXT ({} | {}) TEXT)\n",
             markup.any_of(&calls.markers()),
-            any_of(&calls.markers())
+            any_of(&calls.openings())
         ),
         None => {
             let names = Vec::from_iter(chat.tools.iter().chain(&chat.loaded_tools).map(|tool| &tool.name));

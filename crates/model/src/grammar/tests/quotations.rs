@@ -47,3 +47,25 @@ fn a_quoted_call_is_text_and_a_quoted_tag_ends_no_argument() {
     let quoted = format!("It says {}.", call.replace("<|", "<~|"));
     assert_eq!(read_spelt(&family, &request, &quoted), called("", &quoted.replace('~', ""), &[]));
 }
+
+#[test]
+fn a_marker_s_token_in_a_bounded_string_is_just_its_letters() {
+    let qwen = qwen3();
+    for (schema, is_valid) in [
+        (json!({"enum": ["<think>"]}), true),
+        (json!({"pattern": "^[ -~]*$"}), true),
+        (json!({"maxLength": 7}), true),
+        (json!({"minLength": 8}), false),
+    ] {
+        let request = json!({"response_format": {"type": "json_schema", "schema": schema}});
+        assert_eq!(qwen.read(&request, r#""<think>""#).is_some(), is_valid, "{schema}");
+    }
+}
+
+#[test]
+fn a_marker_can_be_quoted_where_no_call_is_wanted() {
+    let family = Family::new(&template(TOOLS, "<|call|>{{ f | tojson }};", ""));
+    let [mut request, _] = with_tools_and_without();
+    request["tool_choice"] = "none".into();
+    assert_eq!(read_spelt(&family, &request, "It has <~|call|> twice."), said("", "It has <|call|> twice."));
+}
