@@ -127,12 +127,18 @@ fn calls_rules(format: &CallFormat, ending: &Ending, markup: Markup<'_>) -> Stri
         format!("HEADER_{index}: {} {number} {}\n", markup.literal(name), markup.literal(&format.middle))
     };
     let headers: String = ending.tools.iter().enumerate().map(header).collect();
+    // A line break that may part two calls does not commit the model to another.
+    let after_close = between.and_then(|between| between.strip_prefix(&format.close)).unwrap_or_default();
+    let close = match &after_close[..after_close.len() - after_close.trim_start().len()] {
+        space if space.is_empty() || format.close.is_empty() => markup.literal(&format.close),
+        space => markup.any_of(&[format.close.clone(), format.close.clone() + space]),
+    };
     let id = if format.may_have_id { r#"/, ?"id": ?"[0-9A-Za-z_-]{1,64}"/?"# } else { "" };
     let blank = if format.marker().is_none() && between.is_none() { "BLANK?" } else { "" };
     let call = each_tool(ending, |index, _| format!("HEADER_{index}"));
     format!(
         "calls: call after_call\nafter_call: {more} {blank} {} \"\"\ncall: ({call}) {id}\n{headers}",
-        markup.literal(&format.close)
+        close
     )
 }
 

@@ -64,3 +64,13 @@ fn any_string_in_tags_may_lack_the_line_break_before_its_closing_tag() {
         assert_eq!(coder.read(&request, &call("Osl\n")), None);
     }
 }
+
+#[test]
+fn a_line_break_after_a_call_forces_no_other() {
+    let json = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"city\": \"Oslo\"}}\n</tool_call>\n";
+    let tags = "<tool_call>\n<function=f>\n<parameter=city>\nOslo\n</parameter>\n</function>\n</tool_call>\n";
+    for (family, call) in [(qwen3(), json), (qwen3_coder(), tags)] {
+        assert_eq!(family.read(&with_city(), call), called("", "", &[oslo()]));
+        assert_eq!(family.read(&with_city(), &call.repeat(2)), called("", "", &[oslo(), oslo()]));
+    }
+}
