@@ -98,6 +98,8 @@ impl Admission {
         let fits = |(block, used): (u16, u64), lately_used: u64| match is_repair {
             // Alone, a session leaves nobody short, so it may take the reserve too.
             false if used <= length => used <= cache,
+            // The count of places takes all other holders for full, which is too little reason to throw a history away.
+            false if applicant.is_continued && self.places.are_ample(block, cache) => used + kept <= cache,
             false => {
                 // What has lately been in use includes a follow-up's own last turn.
                 let most = used.max(lately_used + if applicant.is_continued { 0 } else { length });

@@ -68,6 +68,16 @@ impl Places {
         self.used[0].max(self.used[1])
     }
 
+    /// Whether the other holders of a block say that they could take any one's sessions. A few holders can all
+    /// fill up before their adverts show it, so the three that have most room do not count.
+    pub fn are_ample(&self, block: u16, cache: u64) -> bool {
+        let others = self.others.iter().filter(|it| it.span.contains(block));
+        let largest = others.clone().map(|it| it.cache).fold(cache, u64::max);
+        let mut spare = Vec::from_iter(others.map(|it| it.cache - it.used));
+        spare.sort_unstable();
+        spare.iter().rev().skip(3).sum::<u64>() > largest
+    }
+
     /// Whether its scraps and this `reserve_share` may come to more than unproven holders can make it keep.
     pub fn wants_proofs(&self, cache: u32, reserve_share: f32) -> bool {
         let scrap = self.lengths.map_or(0.0, |(_, longest)| longest as f32 / cache as f32);
@@ -144,6 +154,16 @@ mod tests {
     #[test]
     fn holders_take_as_many_sessions_as_a_loss_leaves_places_but_for_one_in_twenty_five() {
         assert_eq!([takers(5, &[2500; 3], 2500), takers(5, &[2500; 4], 2500)], [5, 3]);
+    }
+
+    #[test]
+    fn room_is_ample_only_among_many_holders_that_say_they_have_it() {
+        let is_ample = |(count, used)| {
+            let holder =
+                |_| Holder { span: Span::new(0, 2), cache: 1000, used, goes_first: false, is_proven: true };
+            Places { others: (0..count).map(holder).collect(), ..Places::default() }.are_ample(0, 1000)
+        };
+        assert_eq!([(4, 0), (13, 500), (13, 920)].map(is_ample), [false, true, false]);
     }
 
     #[test]
