@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from harness import MODEL, PATIENCE, until
+from harness import MODEL, PATIENCE, reference, until
+from internet import AT_HOME
 from world import all_at_once, check, flow
 
 
@@ -54,15 +55,22 @@ def friends(world, homes):
     return founder, *peers
 
 
-def a_link_outlasts_a_cut_with_no_relay_left(world):
+def a_link_outlasts_a_cut_with_no_relay_left(world, founder_stays_s=0):
     founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
-    founder.child.kill()
+    until(lambda: ben.machine.connections_to(cy.machine) and cy.machine.connections_to(ben.machine))
+    if not founder_stays_s:
+        founder.child.kill()
     world.internet.cut(ben.machine)
-    time.sleep(30)
+    time.sleep(founder_stays_s)
+    founder.child.kill()
+    time.sleep(30 - founder_stays_s)
     world.internet.heal(ben.machine)
     session = world.type(cy.machine, f"generate --join {founder.latest('invitation')['invitation']} --ids 1 --max-tokens 1")
-    if session.child.wait(2 * PATIENCE):
-        raise Apart()
+    assert session.end()["digest"] == reference([1], 1)["digest"]
+
+
+def a_link_that_timed_out_before_the_last_relay_left_is_made_again(world):
+    a_link_outlasts_a_cut_with_no_relay_left(world, founder_stays_s=20)
 
 
 def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
@@ -80,22 +88,47 @@ def a_friend_whose_port_was_taken_is_found_without_the_founder(world):
         raise Apart() from None
 
 
+def is_served_through_a_relay(world, machine):
+    until(lambda: any("host" in peer and peer["state"] == "serving" for peer in world.status(machine).values()))
+    check(world.generate(machine, 1))
+
+
 def a_peer_that_joins_on_loopback_serves_other_machines(world):
     founder = found_alone(world)
-    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("complete")
+    world.type(founder.machine, "serve --join 127.0.0.1:4001 --blocks 0..8").latest("circuit")
+    for machine in (world.internet.server(), founder.machine):
+        is_served_through_a_relay(world, machine)
+
+
+def so_it_does_where_its_machine_cannot_call_its_own_outside_address(world):
+    home, client = world.internet.home(is_punchable=False, forwarded_port=4001), world.internet.server()
+    founder = world.serve(home, f"--model {MODEL} --span 0 --listen 0.0.0.0:4001 --announce {home.public_ip}:4001")
+    outside = f"--join {founder.latest('listening')['address']}"
+    world.type(home, "serve --join localhost:4001 --blocks 0..8").latest("circuit")
+    for machine, world.flags in [(client, outside), (home, "--join localhost:4001")]:
+        is_served_through_a_relay(world, machine)
+
+
+def a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes(world):
+    home, housemate = world.internet.home(is_punchable=True, forwarded_port=4001), world.internet.machine()
+    housemate.public_ip = "192.168.0.3"
+    home.router.plug(housemate, "attic", "192.168.0.1", housemate.public_ip)
+    founder = world.serve(home, f"--model {MODEL} --span 0 --listen 0.0.0.0:4001 --announce {home.public_ip}:4001")
+    world.flags = f"--join {founder.latest('listening')['address']}"
+    world.type(housemate, f"serve --join {AT_HOME}:4001 --blocks 0..8").latest("complete")
     if world.generate(world.internet.server(), 1, tokens=1)[0].child.wait(2 * PATIENCE):
         raise Apart()
 
 
 STORIES = [
     pytest.param(
-        a_peer_that_joins_on_loopback_serves_other_machines,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-that-joins-on-loopback.md"),
+        a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-housemate-announces-its-home-address.md"),
     ),
-    pytest.param(
-        a_link_outlasts_a_cut_with_no_relay_left,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-cut-ends-a-link-for-good.md"),
-    ),
+    a_peer_that_joins_on_loopback_serves_other_machines,
+    so_it_does_where_its_machine_cannot_call_its_own_outside_address,
+    a_link_outlasts_a_cut_with_no_relay_left,
+    a_link_that_timed_out_before_the_last_relay_left_is_made_again,
     pytest.param(
         a_friend_whose_port_was_taken_is_found_without_the_founder,
         marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),

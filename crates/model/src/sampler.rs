@@ -1,6 +1,8 @@
 //! One answer's choices, for sessions whose client has to see each token's logits.
 
-use crate::{Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget};
+use crate::{
+    ForbiddenNumber, Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget,
+};
 
 /// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
 #[derive(Clone)]
@@ -29,6 +31,9 @@ pub enum PickError {
     /// The grammar cannot go on.
     #[error(transparent)]
     Grammar(#[from] GrammarError),
+    /// The grammar could go on only to another number than the model means.
+    #[error(transparent)]
+    Number(#[from] ForbiddenNumber),
     /// The logits are no numbers.
     #[error(transparent)]
     NotFinite(#[from] NotFinite),
@@ -69,6 +74,10 @@ impl Sampler {
                 if !allowed[token as usize] {
                     return Err(grammar.stuck("no token is allowed").into());
                 }
+                let (adjusted, wanted) = (sampling.adjust(&logits, position, history), || {
+                    sampling.pick(&logits, position, history)
+                });
+                grammar.check_mantissa(model, &allowed, token, &adjusted, wanted)?;
                 (token, grammar.advance(token)?)
             }
         };

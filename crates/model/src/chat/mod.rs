@@ -107,13 +107,25 @@ impl Chat {
         let (mut chat, wedge) = self.with_controls_parted(model);
         let mark = String::from_iter(wedge.chars().rev());
         chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
-        let (text, format) = chat.prompt_text(&model.chat_template())?;
-        let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
-            reason: "its template leaves out the earlier answer".into(),
-        })?;
+        let after_mark = |chat: &Chat| {
+            let (text, format) = chat.prompt_text(&model.chat_template())?;
+            let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
+                reason: "its template leaves out the earlier answer".into(),
+            })?;
+            Ok::<_, InputError>((rest.to_owned(), format))
+        };
+        let (mut rest, mut format) = after_mark(&chat)?;
+        // Some templates move every system message to the start.
+        if let [_, _, system, question] = &mut chat.messages[..]
+            && !rest.contains(system.content.trim())
+        {
+            question.content = format!("{}\n\n{}", system.content, question.content);
+            chat.messages.remove(2);
+            (rest, format) = after_mark(&chat)?;
+        }
         let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
         let answered = &earlier[..earlier.len() - usize::from(has_ended)];
-        Ok(([answered, &model.text().parted_tokens(rest, &wedge, model.most_tokens())?].concat(), format))
+        Ok(([answered, &model.text().parted_tokens(&rest, &wedge, model.most_tokens())?].concat(), format))
     }
 
     fn prompt_by(
@@ -127,17 +139,25 @@ impl Chat {
     }
 
     /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
-    /// call's arguments, into which a model copies what it has read.
+    /// call's arguments, into which a model copies what it has read, or a later answer that repeats a result's spelling.
     fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
         let (mut chat, wedge, controls) =
             (self.clone(), layout::stem_of_marks(self), model.text().controls());
-        for message in &mut chat.messages {
+        let (mut read, last) = (BTreeSet::new(), self.messages.len().saturating_sub(1));
+        for (index, message) in chat.messages.iter_mut().enumerate() {
+            if message.role == "assistant" && !(self.continue_final_message && index == last) {
+                // Some callers write an answer's thoughts into its content.
+                let is_quoted = |spelling: &str| read.contains(spelling) && !thoughts::is_tag(spelling);
+                message.content = controls.part(&message.content, &wedge, is_quoted);
+                message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
+            }
             // Templates also call a result's role `ipython`, `function` or `observation`.
             if !message.is_system() && message.role != "user" && message.role != "assistant" {
-                message.content = controls.part(&message.content, &wedge);
+                read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
+                message.content = controls.part(&message.content, &wedge, |_| true);
             }
             for call in &mut message.tool_calls {
-                call.arguments = controls.part(&call.spaced_arguments(), &wedge);
+                call.arguments = controls.part(&call.spaced_arguments(), &wedge, |_| true);
             }
         }
         (chat, wedge)
@@ -183,6 +203,17 @@ impl Chat {
         };
         let thoughts = ThoughtFormat::of_template(template);
         let calls = self.call_format(template, thoughts);
+        let begun_text =
+            begun.and_then(|it| thoughts.split(it).1).filter(|_| self.callable_tools().next().is_some());
+        if calls
+            .iter()
+            .flat_map(CallFormat::markers)
+            .any(|marker| begun_text.is_some_and(|it| it.contains(marker)))
+        {
+            return refusal(
+                "a call cannot be continued from the assistant's last message; ask for one by `tool_choice`",
+            );
+        }
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
         let renderer = Renderer {
             chat: self,

@@ -2,7 +2,7 @@
 //!
 //! Each source sends as fast as its own uplink allows, so a few together can fill the reader's downlink. Steps and specs
 //! would then queue behind them, the peer would be suspected, and the repairs would bring more bulk. So the reader names a
-//! rate in each subscription, and the rates add up to less than the link. Clients' own replays obey no rate, and sources learn of a
+//! rate in each subscription, or in its status if the client is the sender, and the rates add up to less than the link. Senders learn of a
 //! new one late. So the reader also measures what arrives, and slows all but repairs while that fills the link.
 
 use std::time::Duration;
@@ -92,6 +92,11 @@ impl Downlink {
         };
         let throttle = if class > Class::Repair { self.throttle } else { 1.0 };
         throttle * share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
+    }
+
+    /// A rate as a share of the whole link.
+    pub fn percent(&self, mbit: f32) -> u8 {
+        (100.0 * mbit / self.mbit).round() as u8
     }
 
     fn bulk_mbit(&self) -> f32 {

@@ -3,8 +3,10 @@
 mod call_formats;
 mod drafts;
 mod key_order;
+mod quotations;
 mod spellings;
 mod turns;
+mod wrappers;
 
 use super::*;
 use crate::{AnswerReader, ModelSpec, Parts, export};

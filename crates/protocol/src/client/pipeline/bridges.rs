@@ -78,7 +78,7 @@ impl Pipeline {
         if is_needed && !was_bridged {
             self.state.on_link_failed(now);
             // The row has yet to reach the hops further on, which would each hold it up for as long again.
-            self.replicas.bridge_silent_links();
+            self.replicas.bridge_silent_links().into_iter().for_each(|link| self.cut_links.add(now, link));
         }
     }
 
@@ -148,7 +148,7 @@ mod tests {
     use super::*;
     use crate::activation_log::ActivationLog;
     use crate::client::pipeline::testing::*;
-    use crate::{Class, Message, Output, Spent};
+    use crate::{Class, Message, Output, Span, Spent};
 
     /// Peer 2 reads peer 1, and lacks the awaited row.
     fn waiting() -> Rig {
@@ -213,6 +213,18 @@ mod tests {
     }
 
     #[test]
+    fn links_that_are_bridged_together_are_all_remembered_as_cut() {
+        let spans = [FRONT, Span::new(FRONT.end, BACK.end - 1), Span::new(BACK.end - 1, BACK.end)];
+        let mut rig = Rig::new([1, 2, 3].map(|nth| holder(nth, spans[nth as usize - 1])), &[1, 2, 3]);
+        rig.send_specs();
+        rig.answer(1, 1, LENGTH, 0);
+        let status = Status { source_silent_ms: 100, ..rig.status(3, 1, LENGTH - 1, 0) };
+        rig.tell(at(9000), 3, status);
+        assert!(rig.replica(3).bridge.is_none() && rig.report_silence(9000, 5000));
+        assert!(rig.replica(3).bridge.is_some() && rig.pipeline.is_across_a_cut(at(9000)));
+    }
+
+    #[test]
     fn a_bridge_needs_no_row_before_the_first_that_its_hop_lacks() {
         let mut rig = waiting();
         rig.report_silence(9000, 5000);
@@ -231,7 +243,7 @@ mod tests {
             let mut target = replicas.route.clone();
             target[place] = replicas.target[0];
             replicas.set_target(target);
-            replicas.switch(LENGTH, LENGTH - 1, true);
+            replicas.switch(Time::ZERO, LENGTH, LENGTH - 1, true);
             rig.send_awaited_row();
             assert_eq!(rig.passed_on(), None);
         }
