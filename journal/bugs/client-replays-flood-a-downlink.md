@@ -22,3 +22,7 @@ So it answers for the rows that a share holds back, beyond the queue that it has
 **Attacked.** Not independently.
 
 **Cost.** One byte in each status. A replay that has a downlink to itself takes 77% of it, as a peer's does. Bridges still keep to no share.
+
+**Also tried.** A reader that halves the rates of prompts and background work while over 90% of its link is in use. On seeds 101 to 160 of the burst's world, there had been 160 waits of over 5 s, and 20 of over 10 s.
+That throttle left 21 and none. The fix above leaves none of either, so the throttle was taken out again. Only taking clients' replays off the room for bulk left 3 waits of over 10 s in 24 seeds.
+`a_burst_of_prompts_leaves_running_answers_their_share_of_a_downlink` in `crates/lab/tests/simulation/admission.rs` runs 20 seeds of that world.

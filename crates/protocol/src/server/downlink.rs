@@ -2,14 +2,9 @@
 //!
 //! Each source sends as fast as its own uplink allows, so a few together can fill the reader's downlink. Steps and specs
 //! would then queue behind them, the peer would be suspected, and the repairs would bring more bulk. So the reader names a
-//! rate in each subscription, or in its status if the client is the sender, and the rates add up to less than the link. Senders learn of a
-//! new one late. So the reader also measures what arrives, and slows all but repairs while that fills the link.
-
-use std::time::Duration;
+//! rate in each subscription, or in its status if the client is the sender, and the rates add up to less than the link.
 
 use crate::config::transfer_ms;
-use crate::limits::BULK_MEMORY;
-use crate::time::to_ms;
 use crate::{Class, Demand};
 
 /// The share of the link that rows may take. The rest is for packet headers, control messages and bursts.
@@ -20,10 +15,6 @@ const LEAST_BULK_SHARE: f32 = 0.3;
 const BACKGROUND_SHARE: f32 = 0.1;
 /// A repair gets this many times the rate of a newcomer's prompt. It does not get all, as its source may be too slow to use that.
 const REPAIR_WEIGHT: f32 = 8.0;
-/// Rows that take this share of the link are queueing for it.
-const JAMMED_SHARE: f32 = 0.9;
-/// At each count the throttle is halved in a jam, down to this. Otherwise it rises by a fifth, and so is open again in 3 s.
-const LEAST_THROTTLE: f32 = 0.125;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
 
@@ -40,11 +31,6 @@ pub(super) struct Downlink {
     mbit: f32,
     /// What decode steps and the standbys' share of them take.
     steady_mbit: f32,
-    /// What all rows have lately taken, and their bytes since that was worked out.
-    arriving_mbit: f32,
-    arrived_bytes: u32,
-    /// The part of their rates that prompts and background work get.
-    throttle: f32,
     /// The weights of the streams that sessions wait for, and of the others.
     urgent_streams: f32,
     background_streams: f32,
@@ -52,28 +38,12 @@ pub(super) struct Downlink {
 
 impl Downlink {
     pub fn new(mbit: f32) -> Downlink {
-        Downlink {
-            mbit,
-            steady_mbit: 0.0,
-            arriving_mbit: 0.0,
-            arrived_bytes: 0,
-            throttle: 1.0,
-            urgent_streams: 0.0,
-            background_streams: 0.0,
-        }
+        Downlink { mbit, steady_mbit: 0.0, urgent_streams: 0.0, background_streams: 0.0 }
     }
 
-    pub fn on_rows(&mut self, bytes: u32) {
-        self.arrived_bytes = self.arrived_bytes.saturating_add(bytes);
-    }
-
-    /// Counts anew the streams of bulk that are arriving, when so much time has `elapsed`.
-    pub fn recount(&mut self, elapsed: Duration, steady_mbit: f32, streams: impl Iterator<Item = Class>) {
-        let arriving_mbit = (self.arriving_mbit * to_ms(BULK_MEMORY) + transfer_ms(self.arrived_bytes, 1.0))
-            / to_ms(BULK_MEMORY + elapsed);
-        let change = if arriving_mbit > JAMMED_SHARE * self.mbit { 0.5 } else { 1.2 };
-        let throttle = (self.throttle * change).clamp(LEAST_THROTTLE, 1.0);
-        *self = Downlink { steady_mbit, arriving_mbit, throttle, ..Downlink::new(self.mbit) };
+    /// Counts anew the streams of bulk that are arriving.
+    pub fn recount(&mut self, steady_mbit: f32, streams: impl Iterator<Item = Class>) {
+        *self = Downlink { steady_mbit, ..Downlink::new(self.mbit) };
         streams.for_each(|class| self.add(class));
     }
 
@@ -90,8 +60,7 @@ impl Downlink {
             Class::Background => (BACKGROUND_SHARE, self.background_streams),
             _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
-        let throttle = if class > Class::Repair { self.throttle } else { 1.0 };
-        throttle * share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
+        share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
     }
 
     /// A rate as a share of the whole link.
@@ -124,7 +93,7 @@ mod tests {
         let mut downlink = Downlink::new(100.0);
         let alone = downlink.rate_mbit(Class::Repair);
         let streams = [[Class::Repair; 9], [Class::Prefill; 9], [Class::Background; 9]].concat();
-        downlink.recount(Duration::ZERO, 30.0, streams.iter().copied());
+        downlink.recount(30.0, streams.iter().copied());
         assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 60.0);
         assert!(downlink.is_outdated(Class::Repair, alone));
     }
@@ -132,7 +101,7 @@ mod tests {
     #[test]
     fn standbys_fill_at_full_speed_while_no_session_waits() {
         let mut downlink = Downlink::new(100.0);
-        downlink.recount(Duration::ZERO, 30.0, [Class::Background].into_iter());
+        downlink.recount(30.0, [Class::Background].into_iter());
         assert!(downlink.rate_mbit(Class::Background) > 50.0);
     }
 }

@@ -1,7 +1,5 @@
 //! The rows that reach a peer, and what they set in motion.
 
-use std::time::Duration;
-
 use super::Server;
 use super::replica::Replica;
 use crate::limits::BULK_MEMORY;
@@ -22,9 +20,6 @@ impl Server {
         let Some(replica) = replica else { return };
         let is_token = |value: &f32| (0.0..self.model.vocabulary as f32).contains(value);
         let before = replica.inputs.end();
-        if replica.open.span.start > 0 {
-            self.out.downlink.on_rows(rows.count().saturating_mul(self.out.outbox.position_bytes));
-        }
         let is_fit = match replica.open.span.start {
             0 => rows.values.iter().all(is_token),
             _ => !rows.values.chunks(self.model.width).any(challenge::is_input),
@@ -84,7 +79,7 @@ impl Server {
     }
 
     /// Shares what steps leave of the downlink among the replicas that are being sent bulk.
-    pub(super) fn share_downlink(&mut self, now: Time, elapsed: Duration) {
+    pub(super) fn share_downlink(&mut self, now: Time) {
         let is_filling = |replica: &Replica| {
             replica.lacks_bulk(replica.spec.demand.length) && now - replica.lease.progressed() < BULK_MEMORY
         };
@@ -98,7 +93,6 @@ impl Server {
             .map(|it| it.steady_mbit(now, &self.out))
             .sum();
         self.out.downlink.recount(
-            elapsed,
             steady_mbit,
             self.table.live.values().filter(|it| is_filling(it)).map(|it| it.stream_class()),
         );
