@@ -2,6 +2,7 @@
 
 use super::web::{MOST_TEXT_BYTES, Upload, WebFile, WebFolder};
 use positioned_io::ReadAt;
+use same_file::Handle;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ pub enum Folder {
 
 #[derive(Debug)]
 pub enum File {
-    Disk { file: fs::File, length: u64 },
+    Disk { file: fs::File, length: u64, path: PathBuf },
     Web(Box<WebFile>),
 }
 
@@ -51,9 +52,11 @@ impl Folder {
 
     fn file(&self, name: &str, named: Option<&str>) -> io::Result<File> {
         match self {
-            Folder::Disk(dir) => {
-                open_within(dir, name, named).map(|(file, length)| File::Disk { file, length })
-            }
+            Folder::Disk(dir) => open_within(dir, name, named).map(|(file, length)| File::Disk {
+                file,
+                length,
+                path: dir.join(name),
+            }),
             Folder::Web(folder) => folder.open(name).map(|file| File::Web(file.into())),
         }
     }
@@ -183,6 +186,13 @@ impl File {
             File::Disk { length, .. } => *length,
             File::Web(file) => file.length,
         }
+    }
+
+    /// Whether it is on this machine's disk, under the name that it was opened by. An open file outlives its deletion.
+    pub fn is_in_place(&self) -> bool {
+        let File::Disk { file, path, .. } = self else { return false };
+        let is_same = || io::Result::Ok(Handle::from_path(path)? == Handle::from_file(file.try_clone()?)?);
+        path.is_file() && is_same().unwrap_or(false)
     }
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {

@@ -3,8 +3,10 @@
 use super::Chunk;
 use super::files::{self, Extent};
 use super::web::Upload;
+use crate::Part;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 /// The files that a checkpoint came in.
 #[derive(Debug)]
@@ -19,6 +21,16 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// Whether a later run would find the files of `part` on this machine's disk.
+    pub fn is_in_place(&self, part: Part) -> bool {
+        let mut files = Vec::from_iter(self.extents[part.place()].iter().filter_map(|extent| match extent {
+            Extent::File { file, .. } => Some(file),
+            Extent::Memory(_) => None,
+        }));
+        files.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        files.into_iter().all(|file| file.is_in_place())
+    }
+
     /// The caller must check the chunk's hash.
     pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
         files::gather(&self.extents[chunk.part.place()], Upload::Any, chunk.offset(), bytes)

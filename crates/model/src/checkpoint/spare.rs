@@ -69,12 +69,12 @@ impl Checkpoint {
         Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
     }
 
-    /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is not about to be deleted.
+    /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is neither deleted nor about to be.
     pub fn read_lasting_chunk(&self, chunk: Chunk) -> Option<Vec<u8>> {
-        let _lock = match (self.origin.get(), &self.store) {
-            (Some(Origin { is_remote: false, .. }), _) | (_, None) => None,
-            (_, Some(store)) => Some(store.sync(chunk.part).ok()?),
-        };
+        if self.origin.get().is_some_and(|origin| origin.is_in_place(chunk.part)) {
+            return self.read_chunk(chunk);
+        }
+        let _lock = self.store.as_ref()?.sync(chunk.part).ok()?;
         self.read_chunk(chunk)
     }
 }
