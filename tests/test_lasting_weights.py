@@ -1,5 +1,8 @@
 """Weights that the swarm counts on are on a disk."""
 
+import ctypes
+import mmap
+import os
 import shutil
 import subprocess
 
@@ -18,3 +21,40 @@ def test_a_file_that_is_only_open_is_no_copy(world, removal):
     peer = world.serve(disk, "--blocks 4..6")
     until(lambda: "no other node has shown that it has a copy" in peer.stderr() or "deleted" in peer.stderr())
     assert all(parts(disk).get(name) == world.parts[name] for name in ["block-2", "block-3"])
+
+
+FAILING_SYNC = """
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    int result = fdatasync(file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/block-") ? (errno = EIO, -1) : result;
+}
+"""
+
+
+def is_in_page_cache(path):
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY) as page:
+        state = ctypes.c_ubyte()
+        assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(page)), ctypes.c_size_t(1), ctypes.byref(state)) == 0
+        return bool(state.value & 1)
+
+
+def test_weights_whose_sync_has_failed_are_neither_served_nor_left_in_the_page_cache(world, monkeypatch):
+    library, disk = world.folder / "sync.so", world.folder / "failing"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAILING_SYNC, text=True, check=True)
+    with open(library) as control:
+        os.fsync(control)
+        os.posix_fadvise(control.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    # A file system in memory has nothing but its pages.
+    keeps_pages = is_in_page_cache(library)
+    monkeypatch.setitem(ENVIRONMENT, "LD_PRELOAD", str(library))
+    # The second run has nothing to fetch.
+    for _ in range(2):
+        peer = world.serve(disk, "--blocks 2..4")
+        assert peer.child.wait(PATIENCE) == 1
+        assert keeps_pages or [is_in_page_cache(part) for part in disk.glob("*/*")] == [False, False]

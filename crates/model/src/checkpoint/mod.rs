@@ -175,7 +175,7 @@ impl Checkpoint {
     /// Makes a fetched part outlast a power cut.
     pub fn sync(&self, part: Part) -> Result<(), ModelError> {
         let Some(store) = self.store.as_ref().filter(|_| self.has_begun(part)) else { return Ok(()) };
-        store.sync(part).map(drop).map_err(|source| ModelError::Write { path: store.path(part), source })
+        store.sync(part).map_err(|source| ModelError::Write { path: store.path(part), source })
     }
 
     /// A chunk from disk, or else from the web.

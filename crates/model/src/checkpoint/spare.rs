@@ -74,7 +74,9 @@ impl Checkpoint {
         if self.origin.get().is_some_and(|origin| origin.is_in_place(chunk.part)) {
             return self.read_chunk(chunk);
         }
-        let _lock = self.store.as_ref()?.sync(chunk.part).ok()?;
+        let store = self.store.as_ref()?;
+        let _lock = store.lock(chunk.part).ok()?;
+        store.sync(chunk.part).ok()?;
         self.read_chunk(chunk)
     }
 }

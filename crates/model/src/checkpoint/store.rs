@@ -19,12 +19,18 @@ pub struct Store {
     folder: PathBuf,
     /// The locks on the parts that this process counts on.
     reserved: Mutex<Vec<(Part, File)>>,
+    /// Held while a part is synced, so that no sync succeeds before an earlier one's failure is dealt with.
+    syncing: Mutex<()>,
 }
 
 impl Store {
     /// The store, among others in `dir`, of the checkpoint whose manifest has this hash.
     pub fn new(dir: &Path, hash: [u8; 32]) -> Store {
-        Store { folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]), reserved: Mutex::default() }
+        Store {
+            folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]),
+            reserved: Mutex::default(),
+            syncing: Mutex::default(),
+        }
     }
 
     pub fn path(&self, part: Part) -> PathBuf {
@@ -58,11 +64,22 @@ impl Store {
         *self.reserved() = locks;
     }
 
-    /// Writes a part and its name out, and returns a lock on it. It fails if the part is about to be deleted.
-    pub fn sync(&self, part: Part) -> io::Result<File> {
-        let file = part_lock::shared(&self.path(part), File::options().read(true).write(cfg!(windows)))?;
-        file.sync_all()?;
-        relay_disk::replace_many(&self.folder, [], Readers::Usual).map(|()| file)
+    /// Keeps a part from being deleted while the file is open. It fails if the part is about to be.
+    pub fn lock(&self, part: Part) -> io::Result<File> {
+        part_lock::shared(&self.path(part), File::options().read(true))
+    }
+
+    /// Writes a part and its name out. After a failure, reading the part shows only what has reached the disk.
+    pub fn sync(&self, part: Part) -> io::Result<()> {
+        let _turn = self.syncing.lock().unwrap_or_else(PoisonError::into_inner);
+        let file = File::options().read(true).write(cfg!(windows)).open(self.path(part))?;
+        let synced = file.sync_all();
+        // Linux reports a failed write once, and then goes on showing its pages as if they were on the disk.
+        #[cfg(target_os = "linux")]
+        if synced.is_err() {
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        synced.and_then(|()| relay_disk::replace_many(&self.folder, [], Readers::Usual))
     }
 
     fn wait_for(&self, part: Part, options: &OpenOptions) -> io::Result<File> {

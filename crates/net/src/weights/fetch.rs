@@ -89,10 +89,12 @@ impl Fetcher {
         self.making_room_for = Some(Arc::new(span.into()));
         let parts = self.checkpoint().parts_for(span.blocks());
         let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
-        let sync = |fetcher: Fetcher| parts.into_iter().try_for_each(|part| fetcher.checkpoint().sync(part));
+        // Each part's sync finds only its own failed writes, so a failure does not end the round.
+        let sync = |fetcher: Fetcher| {
+            parts.into_iter().map(|part| fetcher.checkpoint().sync(part)).fold(Ok(()), Result::and)
+        };
         match self.off_thread(sync).await? {
-            // A folder that is only read may refuse it.
-            Err(_) if fetched_bytes == 0 => Ok(()),
+            Err(error) if fetched_bytes == 0 && is_read_only(&error) => Ok(()),
             synced => Ok(synced?),
         }
     }
@@ -373,6 +375,12 @@ async fn next_chunk(wanted: &Mutex<Wanted>, lacks: &[Part]) -> Option<Chunk> {
 
 fn is_full(error: &ModelError) -> bool {
     matches!(error, ModelError::Write { source, .. } if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+/// Whether a sync was refused as by a folder that can only be read.
+fn is_read_only(error: &ModelError) -> bool {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    matches!(error, ModelError::Write { source, .. } if matches!(source.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported))
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
