@@ -1,7 +1,9 @@
 //! Locks on a part's file, between all who share a store. Those who count on a part share its lock, and whoever is about
-//! to delete it has the lock alone. Closing the file lifts the lock. Both functions fail with `WouldBlock` if it is taken.
+//! to delete it has the lock alone. Closing the file lifts the lock. The functions fail with `WouldBlock` if it is taken.
+//!
+//! A process may be paused while it has a lock alone. Others then *overrule* it by sharing the folder's lock, which a deletion needs alone.
 
-pub use system::{exclusive, shared};
+pub use system::{delete, exclusive, overrule, shared};
 
 #[cfg(unix)]
 mod system {
@@ -20,6 +22,32 @@ mod system {
 
     pub fn exclusive(path: &Path) -> io::Result<File> {
         lock(File::options().read(true).write(true).open(path)?, File::try_lock)
+    }
+
+    /// As [`shared`], for a part whose lock is taken. Until that is free, nothing in the folder can be deleted.
+    pub fn overrule(path: &Path, options: &OpenOptions) -> io::Result<File> {
+        let folder = folder_of(path)?;
+        folder.try_lock_shared().map_err(|_| io::ErrorKind::WouldBlock)?;
+        let file = options.open(path)?;
+        let same = file.try_clone()?;
+        std::thread::spawn(move || {
+            while same.lock_shared().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+            drop(folder);
+        });
+        Ok(file)
+    }
+
+    /// For one who has the part's lock alone.
+    pub fn delete(path: &Path) -> io::Result<()> {
+        let folder = folder_of(path)?;
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(io::ErrorKind::WouldBlock.into()),
+            _ => std::fs::remove_file(path),
+        }
+    }
+
+    fn folder_of(path: &Path) -> io::Result<File> {
+        File::open(path.parent().expect("a part is in a folder"))
     }
 
     fn lock(file: File, take: impl Fn(&File) -> Result<(), TryLockError>) -> io::Result<File> {
@@ -51,5 +79,12 @@ mod system {
 
     pub fn exclusive(path: &Path) -> io::Result<File> {
         shared(path, File::options().read(true).share_mode(FILE_SHARE_DELETE))
+    }
+
+    // A share mode cannot be overruled.
+    pub use shared as overrule;
+
+    pub fn delete(path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)
     }
 }

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
-/// A fetched part that no process needs. None can reserve it, or prove that it has it, until this is dropped.
+/// A fetched part that no process needs. Until this is dropped, none can prove that it has it, and those who want it wait.
 #[derive(Debug)]
 pub struct SparePart {
     /// All that the part has when it is whole.
@@ -27,9 +27,9 @@ impl SparePart {
         checkpoint.matches(chunk, &bytes).then(|| proof_of(&bytes, key))
     }
 
-    /// Its room is free once nobody is reading it.
+    /// Its room is free once nobody is reading it. It fails if another process has tired of waiting for a part.
     pub fn delete(&self) -> io::Result<()> {
-        fs::remove_file(&self.path)
+        part_lock::delete(&self.path)
     }
 }
 
@@ -47,7 +47,7 @@ impl Checkpoint {
         blocks.filter(|&block| self.parts_for(block..block + 1).into_iter().all(is_stored)).collect()
     }
 
-    /// Keeps all who share the store from deleting `parts`, in place of those reserved before. It waits for any that is being deleted.
+    /// Keeps all who share the store from deleting `parts`, in place of those reserved before. It waits some seconds for any that is being deleted.
     pub fn reserve(&self, parts: &[Part]) {
         if let Some(store) = &self.store {
             store.reserve(parts);

@@ -7,10 +7,12 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often a part that another process may delete is looked at again.
 const LOCK_RETRY: Duration = Duration::from_millis(50);
+/// That process is overruled after so long. If it is only slow, it has merely asked for a proof in vain.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A folder with a file for each part, with holes where chunks have yet to come. The hashes alone say which have,
 /// so a crash at any moment leaves nothing to mend, and processes may share the folder.
@@ -48,14 +50,16 @@ impl Store {
     /// It reserves the chunk's part too.
     pub fn write(&self, chunk: Chunk, bytes: &[u8]) -> io::Result<()> {
         relay_disk::create_folder(&self.folder, Readers::Usual)?;
-        let mut file =
-            self.wait_for(chunk.part, File::options().read(true).write(true).create(true).truncate(false))?;
-        let (written, mut reserved) = (file.write_all_at(chunk.offset(), bytes), self.reserved());
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        let mut reserved = self.reserved();
         if reserved.iter().all(|(part, _)| *part != chunk.part) {
+            let _created = self.wait_for(chunk.part, &options)?;
             // A file that stayed open for writing would keep its file system from being made read-only.
             reserved.push((chunk.part, self.wait_for(chunk.part, File::options().read(true))?));
         }
-        written
+        drop(reserved);
+        options.open(self.path(chunk.part))?.write_all_at(chunk.offset(), bytes)
     }
 
     pub fn reserve(&self, parts: &[Part]) {
@@ -83,10 +87,18 @@ impl Store {
     }
 
     fn wait_for(&self, part: Part, options: &OpenOptions) -> io::Result<File> {
+        let (path, began, mut is_overdue) = (self.path(part), Instant::now(), false);
         loop {
-            match part_lock::shared(&self.path(part), options) {
+            let lock = if is_overdue { part_lock::overrule } else { part_lock::shared };
+            match lock(&path, options) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => std::thread::sleep(LOCK_RETRY),
                 result => return result,
+            }
+            if began.elapsed() >= LOCK_PATIENCE && !std::mem::replace(&mut is_overdue, true) {
+                tracing::warn!(
+                    "another process has locked {} to delete it, and may be paused",
+                    path.display()
+                );
             }
         }
     }

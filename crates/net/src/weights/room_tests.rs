@@ -1,8 +1,11 @@
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use relay_model::{Chunk, Model, Part};
+use relay_protocol::Span;
 
+use super::Fetcher;
 use super::room::{Room, make_room};
 use super::stream::{framed, read, write};
 use super::tests::{empty_copy, fake_giver, giver, whole_model};
@@ -71,4 +74,25 @@ async fn a_peer_that_shares_the_folder_is_no_other_copy_and_keeps_what_it_needs(
     sharer.checkpoint().unwrap().reserve(&[Part::Embedding]);
     room(&own, giver(whole).await.address()).await;
     assert_eq!(kept(&own), [true, false]);
+}
+
+#[test]
+fn a_sharer_that_is_paused_before_a_deletion_holds_nobody_up_and_then_deletes_nothing() {
+    let [files, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (whole, runtime) = (
+        whole_model(files.path()),
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+    );
+    let (paused, own) = (copy_of_parts(&whole, disk.path()), empty_copy(&whole, disk.path()));
+    let spare = paused.checkpoint().unwrap().lock_spare(Part::Block(0)).unwrap();
+
+    let fetch =
+        Fetcher::new(&NodeOptions::new(own.clone(), Vec::new()), None).unwrap().fetch_span(Span::new(0, 1));
+    runtime.block_on(async { tokio::time::timeout(Duration::from_secs(60), fetch).await }).unwrap().unwrap();
+    assert!(spare.delete().is_err());
+    drop(spare);
+    assert!(
+        paused.checkpoint().unwrap().lock_spare(Part::Block(0)).is_none_or(|again| again.delete().is_err())
+    );
+    assert_eq!(kept(&own), [true, true]);
 }
