@@ -3,7 +3,6 @@
 import ctypes
 import mmap
 import os
-import shutil
 import subprocess
 
 import pytest
@@ -58,3 +57,22 @@ def test_weights_whose_sync_has_failed_are_neither_served_nor_left_in_the_page_c
         peer = world.serve(disk, "--blocks 2..4")
         assert peer.child.wait(PATIENCE) == 1
         assert keeps_pages or [is_in_page_cache(part) for part in disk.glob("*/*")] == [False, False]
+
+
+def test_a_holder_comes_back_with_its_blocks_after_the_model_s_file_is_deleted(world):
+    disk = world.folder / "holder"
+    holder = world.serve(disk, f"--blocks 0..8 --model {world.folder}/model")
+    holder.until("serving")
+    holder.kill()
+    world.lose_the_file()
+    assert parts(disk) == world.parts
+    world.serve(disk, "--blocks 0..8").until("serving")
+    assert world.answers()
+
+
+def test_a_holder_with_no_room_for_copies_serves_from_the_file_and_leaves_the_room(world):
+    disk = world.disk(3.5)
+    holder = world.serve(disk, f"--blocks 0..8 --model {world.folder}/model")
+    holder.until("serving")
+    until(lambda: "keep the model's own files" in holder.stderr())
+    assert world.answers() and parts(disk) == {}

@@ -2,6 +2,7 @@
 //! lists: each block, the embedding, and the ends. A part is cut into chunks, and no chunk is used, kept or
 //! passed on unless it has the hash that the manifest gives.
 
+mod copies;
 mod encoding;
 mod fence;
 mod files;
@@ -55,6 +56,8 @@ pub struct Checkpoint {
     hash: [u8; 32],
     /// Where fetched chunks are kept. A checkpoint that is all in the user's files needs none.
     store: Option<Store>,
+    /// Where one that has no `store` keeps [copies](Self::copy), if anywhere.
+    copies: OnceLock<Store>,
     /// Its own files, if the user named them.
     origin: OnceLock<Origin>,
 }
@@ -75,6 +78,7 @@ impl Checkpoint {
             manifest,
             manifest_bytes: bytes,
             store,
+            copies: OnceLock::new(),
             origin: OnceLock::new(),
         })
     }
@@ -181,6 +185,11 @@ impl Checkpoint {
     /// A chunk from disk, or else from the web.
     fn read_into(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
         if self.read_from_disk(chunk, bytes) { Ok(()) } else { self.download(chunk, bytes) }
+    }
+
+    fn read_stored(&self, store: &Store, chunk: Chunk) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; self.chunk_bytes(chunk)?];
+        (store.read(chunk, &mut bytes).is_ok() && self.matches(chunk, &bytes)).then_some(bytes)
     }
 
     fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {

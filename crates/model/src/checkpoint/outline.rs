@@ -91,7 +91,15 @@ impl Outline {
         let manifest_bytes = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
         let hash = blake3::hash(&manifest_bytes).into();
         let store = dir.map(|dir| Store::new(dir, hash));
-        Ok(Checkpoint { name, manifest, manifest_bytes, hash, store, origin: origin.into() })
+        Ok(Checkpoint {
+            name,
+            manifest,
+            manifest_bytes,
+            hash,
+            store,
+            copies: Default::default(),
+            origin: origin.into(),
+        })
     }
 
     /// A model of this shape with no weights and no identity, which is good only for its
@@ -104,6 +112,7 @@ impl Outline {
             manifest_bytes: Vec::new(),
             hash: [0; 32],
             store: None,
+            copies: Default::default(),
             origin: Default::default(),
         }
         .into()

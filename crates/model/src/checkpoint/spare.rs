@@ -74,10 +74,10 @@ impl Checkpoint {
         if self.origin.get().is_some_and(|origin| origin.is_in_place(chunk.part)) {
             return self.read_chunk(chunk);
         }
-        let store = self.store.as_ref()?;
+        let store = self.store.as_ref().or(self.copies.get())?;
         let _lock = store.lock(chunk.part).ok()?;
         store.sync(chunk.part).ok()?;
-        self.read_chunk(chunk)
+        self.read_stored(store, chunk)
     }
 }
 

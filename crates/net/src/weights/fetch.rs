@@ -76,9 +76,10 @@ struct Pipeline {
 }
 
 impl Fetcher {
-    /// `None` for a model that this machine has all of.
+    /// `None` for a model that this machine has all of, and keeps no copies of.
     pub fn new(options: &NodeOptions, also_ask: Option<JoinAddress>) -> Option<Fetcher> {
-        let mut options = options.model.checkpoint()?.is_fetched().then(|| options.clone())?;
+        let checkpoint = options.model.checkpoint()?;
+        let mut options = (checkpoint.is_fetched() || checkpoint.keeps_copies()).then(|| options.clone())?;
         options.join.extend(also_ask);
         Some(Fetcher { node: options, making_room_for: None })
     }
@@ -88,6 +89,14 @@ impl Fetcher {
     pub async fn fetch_span(mut self, span: Span) -> Result<(), NetError> {
         self.making_room_for = Some(Arc::new(span.into()));
         let parts = self.checkpoint().parts_for(span.blocks());
+        if self.checkpoint().keeps_copies() {
+            if let Err(error) = self.off_thread(move |fetcher| fetcher.checkpoint().copy(&parts)).await? {
+                tracing::warn!(
+                    "keep the model's own files, since this peer has no copy of blocks {span}: {error}"
+                );
+            }
+            return Ok(());
+        }
         let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
         // Each part's sync finds only its own failed writes, so a failure does not end the round.
         let sync = |fetcher: Fetcher| {

@@ -202,14 +202,15 @@ impl Memory {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
         let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
         // Without a word, the only holder would wait for weights that nobody has.
-        let warn =
-            |error: &ModelError| tracing::warn!("{error}; meanwhile its weights must come from other peers");
+        let warn = |error: &ModelError| {
+            tracing::warn!("{error}; meanwhile its weights must come from --data or other peers")
+        };
         let own =
             pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).inspect_err(warn).ok());
         if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
         {
             tracing::warn!(
-                "{}; until then its weights must come from other peers",
+                "{}; until then its weights must come from --data or other peers",
                 changed(file.display(), folder)
             );
         }

@@ -291,7 +291,7 @@ impl Swarm {
         }
     }
 
-    fn weights_dir(&self) -> PathBuf {
+    pub fn weights_dir(&self) -> PathBuf {
         self.weights.clone().unwrap_or_else(default_weights_dir)
     }
 
