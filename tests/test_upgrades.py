@@ -60,6 +60,15 @@ def test_keys_and_folders(release, tmp_path, alone):
             assert digest("operator", f"--swarm-key key --join {said['operator']['address']}")
 
 
+def test_a_founder_shuts_somebody_out_at_her_first_start_after_the_upgrade(tmp_path, alone):
+    old, home = unpack("9d86995d", tmp_path)["invitation"], tmp_path / "founder"
+    next(home.rglob("swarm.key")).unlink()
+    with running(alone, home, f"{FOUND} --join {old}", "error") as refused:
+        assert "nobody would be shut out" in refused["error"]["message"]
+    with running(alone, home, FOUND, "invitation") as founder:
+        assert founder["invitation"]["invitation"][:KEY_LETTERS] != old[:KEY_LETTERS]
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_the_dashboard_s_conversations(release, tmp_path, actor, browser):
     unpack(release, tmp_path)

@@ -106,11 +106,23 @@ pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
         relay_disk::state_dir().into_iter().flat_map(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
     founded.flatten().flatten().map(|entry| entry.path()).chain(data.map(PathBuf::from)).any(|folder| {
         let memory = Memory::cached(folder.clone());
-        memory.label().filter(|model| memory.had_key(key) && memory.had_own_key(model)).is_some_and(|model| {
-            let is_first =
-                exists(&folder.join(KEY_FILE)) && owner(&folder).ok().is_none_or(|owner| owner == model);
-            !is_first && !exists(&later_file(&folder, &model))
-        })
+        memory
+            .label()
+            .filter(|model| memory.had_key(key) && had_own_key(&folder, &memory, model))
+            .is_some_and(|model| {
+                let is_first =
+                    exists(&folder.join(KEY_FILE)) && owner(&folder).ok().is_none_or(|owner| owner == model);
+                !is_first && !exists(&later_file(&folder, &model))
+            })
+    })
+}
+
+/// Whether `folder`, whose memory that is, last ran `model` with a key that it kept itself. After an earlier release
+/// only the note of a key's model shows that, since it outlasts the key.
+pub fn had_own_key(folder: &Path, memory: &Memory, model: &Label) -> bool {
+    memory.had_own_key(model).unwrap_or_else(|| {
+        folder.join(OWNER_FILE).is_file()
+            && owner(folder).is_ok_and(|owner| owner == *model || memory.has_founded())
     })
 }
 

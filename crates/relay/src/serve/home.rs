@@ -71,7 +71,7 @@ impl Home {
         if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
             // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
             let has_key = kept_key.is_some_and(|key| home.memory.had_key(key));
-            if swarm.key.is_none() && !has_key && home.memory.had_own_key(&label) {
+            if swarm.key.is_none() && !has_key && founder::had_own_key(data.dir(), &home.memory, &label) {
                 home.memory.forget_join();
             }
             home.founds_by_invitation = !home.memory.has_joined(&label);

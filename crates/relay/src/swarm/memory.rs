@@ -102,9 +102,12 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.key_hash == Some(key_hash(key)))
     }
 
-    /// Whether it last ran that model with a key that its own folder kept.
-    pub fn had_own_key(&self, model: &Label) -> bool {
-        self.pin.as_ref().is_some_and(|pin| pin.is_own_key && pin.label() == *model)
+    /// Whether it last ran that model with a key that its own folder kept. `None` if an earlier release ran it with some key.
+    pub fn had_own_key(&self, model: &Label) -> Option<bool> {
+        self.pin
+            .as_ref()
+            .filter(|pin| pin.is_private && pin.label() == *model)
+            .map_or(Some(false), |pin| pin.is_own_key)
     }
 
     /// It is to found a swarm, whichever it had joined.
@@ -323,7 +326,7 @@ impl Memory {
             commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
-            is_own_key: flags.is_own_key && self.is_binding,
+            is_own_key: Some(flags.is_own_key && self.is_binding),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),

@@ -25,8 +25,8 @@ pub struct Pin {
     /// It tells one private swarm of a model from another. Earlier releases wrote none.
     pub key_hash: Option<String>,
     /// Whether this folder kept that key as a founder's. `join` does not tell, since a founder may come back by a friend's invitation.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_own_key: bool,
+    /// Earlier releases did not say.
+    pub is_own_key: Option<bool>,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     pub join: Vec<String>,
     /// The nodes that have answered at those of `join` that name none, the latest first.
