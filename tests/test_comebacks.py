@@ -158,6 +158,16 @@ def a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitatio
         assert refused.child.wait(PATIENCE) == 2 and "nobody would be shut out" in refused.said()
 
 
+def a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+    again = f"serve --invite --data {world.folder}/ada"
+    for place in [f"--listen 0.0.0.0:5000 --announce {ada.public_ip}:5000", f"--listen {AT_HOME}:4001"]:
+        stop(first := started(world, ada, f"{again} --model {MODEL} {place}"))
+        stop(second := started(world, ada, again))
+        assert second.latest("invitation")["invitation"] == first.latest("invitation")["invitation"]
+        assert "dnat" not in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -168,6 +178,7 @@ STORIES = [
     so_does_a_gateway_that_knows_nobody_else,
     a_founder_who_has_come_back_by_a_friend_s_invitation_can_still_make_a_new_key,
     a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitation,
+    a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut,
 ]
 
 

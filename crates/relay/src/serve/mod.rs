@@ -126,9 +126,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent && data.is_none() {
         memory = Memory::default();
     }
-    let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
+    let is_recalled = args.data.is_some() && memory.listen().is_some();
+    let usual = (founds_by_invitation && !is_recalled).then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into());
+    let listen = args.listen.or(usual);
     let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
     let place = Place::new(listen, args.announce.as_ref().map(|it| it.preferring(is_ipv6)), &swarm, &memory);
+    let place = if founds_by_invitation { place.in_invitation() } else { place };
     let (mut options, is_alone) = args.peer_options(&swarm, model, place, &memory, output).await?;
     if let Some(data) = &data {
         match data.identity(&options.node, output).await {
@@ -154,7 +157,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let offer = Offer::of(&options);
     let mut door = Door::default();
     if !args.die_with_parent {
-        let wishes = args.wishes(&swarm, listen);
+        let wishes = args.wishes(&swarm, if founds_by_invitation { place.listen } else { listen });
         door = Door::open(&mut options, wishes, output).await;
         if args.lan.port_mapping && !door.is_forwarded() {
             output.warn(

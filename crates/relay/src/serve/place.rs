@@ -16,6 +16,8 @@ pub struct Place {
     pub announce: Option<SocketAddr>,
     /// Whether `listen` is of this run.
     is_given: bool,
+    /// Whether others have been told an address that leads to no other port.
+    is_published: bool,
 }
 
 impl Place {
@@ -33,7 +35,17 @@ impl Place {
             memory.has_founded() && announce.is_none() && !is_private_ip(last.ip()) && is_missing(last.ip())
         });
         let last = memory.listen().or(outside.map(|last| (any_ip_like(last), last.port()).into()));
-        Place { listen: listen.or(last.filter(|_| recalls)), announce, is_given: listen.is_some() }
+        Place {
+            listen: listen.or(last.filter(|_| recalls)),
+            announce,
+            is_given: listen.is_some(),
+            is_published: announce.is_some(),
+        }
+    }
+
+    /// For a founder whose invitation names it.
+    pub fn in_invitation(self) -> Place {
+        Place { is_published: true, ..self }
     }
 
     /// Where to listen. Unless that is given, it is the last run's port if free, so that those who remember this peer find it again.
@@ -52,8 +64,7 @@ impl Place {
         };
         let chosen = self.listen.filter(|chosen| chosen.port() != 0);
         let wanted = SocketAddr::new(ip, chosen.or(last).map_or(0, |socket| socket.port()));
-        // An address that is announced leads to no other port.
-        let is_needed = chosen.is_some() && self.announce.is_some();
+        let is_needed = chosen.is_some() && self.is_published;
         if is_needed || TcpListener::bind(wanted).is_ok() { wanted } else { (ip, 0).into() }
     }
 }
