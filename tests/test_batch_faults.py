@@ -117,6 +117,20 @@ def test_a_large_batch_stops_at_a_hole_in_its_own_swarm_and_in_no_other(swarm, s
         assert end(start(gateway, "--stall-timeout", "1s", answers="again"))[0] == 4
 
 
+def test_a_large_batch_stops_for_want_of_a_second_holder_only_if_it_must_be_verified(swarm, start, tmp_path):
+    swarm.serve("0..8", "--step-ms 20")
+    victim = swarm.serve("0..8")
+    strict, lax = swarm.gateway("--verify --draft none"), swarm.gateway("--no-verify")
+    victim.kill()
+    write_requests(tmp_path, 200, 3, 30)
+    code, _, stderr = end(start(strict, "--stall-timeout", "3s"))
+    assert code == 4 and "one more holder" in stderr
+    (tmp_path / "in").write_text((tmp_path / "in").read_text().replace('"prompt"', '"verify": true, "prompt"'))
+    assert end(start(lax, "--stall-timeout", "1s"))[0] == 4
+    (tmp_path / "in").write_text(request_line('{"verify": false, "prompt": [1], "max_tokens": 25}'))
+    assert end(start(strict, "--stall-timeout", "1s"))[0] == 0
+
+
 def test_a_batch_stops_when_its_gateway_hangs(swarm, start, tmp_path):
     swarm.serve("0..8", "--step-ms 100")
     gateway = swarm.gateway("--draft none")

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
@@ -15,10 +15,20 @@ pub fn routes() -> Router<Arc<App>> {
     Router::new().route("/health", get(health)).route("/v1/health", get(health))
 }
 
-/// Healthy if every block has a holder, by a current survey.
-async fn health(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
+/// Healthy if every block has a holder, by a current survey. Where requests must be verified, it needs two.
+async fn health(State(app): State<Arc<App>>, RawQuery(query): RawQuery) -> Result<Json<Value>, ApiError> {
+    let asked =
+        query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("verify=")?.parse().ok());
+    let needs_two = asked.or(app.options.verify) == Some(true);
     let holders = holders(&app.surveyor.current_peers().await, app.client.model().info().blocks);
     match holders.iter().filter(|&&count| count == 0).count() {
+        0 if needs_two && holders.contains(&1) => {
+            let sole = holders.iter().filter(|&&count| count == 1).count();
+            Err(ApiError::unavailable(
+                "no_holder",
+                format_args!("verifying needs one more holder of {sole} of the blocks"),
+            ))
+        }
         0 => Ok(Json(json!({"status": "ok"}))),
         unheld => {
             Err(ApiError::unavailable("no_holder", format_args!("nobody holds {unheld} of the blocks")))

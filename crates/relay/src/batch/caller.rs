@@ -15,7 +15,7 @@ use url::Url;
 
 use super::answers;
 use super::lookout::Lookout;
-use super::requests::{Failure, Request};
+use super::requests::{Failure, Needs, Request};
 use crate::failure::{BadInput, NoHolder};
 
 /// Between two tries, on average.
@@ -92,9 +92,9 @@ impl Caller {
 
     /// Returns once the gateway, or a holder that a request needs, has been missing for too long.
     pub fn watch(&self) -> anyhow::Error {
-        self.lookout.watch(self.stall_timeout, |model| {
+        self.lookout.watch(self.stall_timeout, |needs| {
             let response =
-                self.health(model).map_err(|error| anyhow!("the gateway does not answer: {error}"))?;
+                self.health(needs).map_err(|error| anyhow!("the gateway does not answer: {error}"))?;
             match refusal(&response) {
                 Some(Refusal { code, message }) if code == "no_holder" => bail!(NoHolder(message)),
                 _ => Ok(()),
@@ -103,7 +103,7 @@ impl Caller {
     }
 
     /// That of the swarm which the gateway takes `model` to mean.
-    fn health(&self, model: &str) -> Result<Response<Vec<u8>>, ureq::Error> {
+    fn health(&self, Needs { model, verify }: &Needs) -> Result<Response<Vec<u8>>, ureq::Error> {
         let mut swarm = String::new();
         if self.models.len() > 1 {
             let name = String::from_iter(model.bytes().map(|byte| format!("%{byte:02X}")));
@@ -113,12 +113,13 @@ impl Caller {
                 swarm = format!("/swarms/{}", index + 1);
             }
         }
-        self.send(Method::GET, &format!("{swarm}/v1/health"), "")
+        let query = verify.map(|verify| format!("?verify={verify}")).unwrap_or_default();
+        self.send(Method::GET, &format!("{swarm}/v1/health{query}"), "")
     }
 
     /// The outer error would befall every request.
     pub fn ask(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
-        self.lookout.during(&request.model, || self.persevere(request))
+        self.lookout.during(&request.needs, || self.persevere(request))
     }
 
     fn persevere(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {

@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use super::requests::Needs;
+
 /// A look makes the gateway survey its swarm, so there are about this many in a stall's time-out, and none while answers come.
 const LOOKS: u32 = 100;
 const SHORTEST_REST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub struct Lookout(Mutex<BTreeMap<String, Asked>>);
+pub struct Lookout(Mutex<BTreeMap<Needs, Asked>>);
 
-/// The requests that name one model, and so go to one swarm.
+/// The requests that need the same holders.
 #[derive(Default)]
 struct Asked {
     open: usize,
@@ -22,15 +24,15 @@ struct Asked {
 }
 
 impl Lookout {
-    /// Watches over the swarm of `model` while `ask` runs.
+    /// Watches over the holders that a request `needs` while `ask` runs.
     pub fn during<T, E>(
         &self,
-        model: &str,
+        needs: &Needs,
         ask: impl FnOnce() -> anyhow::Result<Result<T, E>>,
     ) -> anyhow::Result<Result<T, E>> {
-        self.models().entry(model.into()).or_default().open += 1;
+        self.kinds().entry(needs.clone()).or_default().open += 1;
         let outcome = ask();
-        self.models().entry(model.into()).and_modify(|asked| {
+        self.kinds().entry(needs.clone()).and_modify(|asked| {
             asked.open -= 1;
             if let Ok(Ok(_)) = outcome {
                 (asked.was_answered, asked.missing) = (true, None);
@@ -41,17 +43,17 @@ impl Lookout {
 
     /// What the last look has missed.
     pub fn missing(&self) -> Option<String> {
-        self.models().values().filter(|asked| asked.open > 0).find_map(|asked| Some(asked.missing.clone()?.1))
+        self.kinds().values().filter(|asked| asked.open > 0).find_map(|asked| Some(asked.missing.clone()?.1))
     }
 
-    /// Returns once `look` has failed for one model throughout `timeout`.
-    pub fn watch(&self, timeout: Duration, look: impl Fn(&str) -> anyhow::Result<()>) -> anyhow::Error {
+    /// Returns once `look` has failed for one kind of request throughout `timeout`.
+    pub fn watch(&self, timeout: Duration, look: impl Fn(&Needs) -> anyhow::Result<()>) -> anyhow::Error {
         loop {
             std::thread::sleep((timeout / LOOKS).max(SHORTEST_REST));
-            for model in self.unanswered() {
-                let (began, seen) = (Instant::now(), look(&model));
-                let mut models = self.models();
-                let asked = models.entry(model).or_default();
+            for needs in self.unanswered() {
+                let (began, seen) = (Instant::now(), look(&needs));
+                let mut kinds = self.kinds();
+                let asked = kinds.entry(needs).or_default();
                 let since = asked.missing.take().map(|(since, _)| since);
                 match seen {
                     // One look proves nothing, since this machine may have slept through it.
@@ -63,17 +65,17 @@ impl Lookout {
         }
     }
 
-    /// The models that have open requests, and have had no answer since the last call.
-    fn unanswered(&self) -> Vec<String> {
+    /// The kinds that have open requests, and have had no answer since the last call.
+    fn unanswered(&self) -> Vec<Needs> {
         let is_waiting = |asked: &mut Asked| !std::mem::take(&mut asked.was_answered) && asked.open > 0;
-        self.models()
+        self.kinds()
             .iter_mut()
-            .filter_map(|(model, asked)| is_waiting(asked).then_some(model))
+            .filter_map(|(needs, asked)| is_waiting(asked).then_some(needs))
             .cloned()
             .collect()
     }
 
-    fn models(&self) -> MutexGuard<'_, BTreeMap<String, Asked>> {
+    fn kinds(&self) -> MutexGuard<'_, BTreeMap<Needs, Asked>> {
         self.0.lock().expect("nothing panics with the lock")
     }
 }

@@ -21,10 +21,17 @@ pub struct Request {
     /// The `id` in the answers of earlier releases, which is blind to the order of keys and to the last digits of long numbers.
     loose_id: String,
     pub url: String,
-    /// Empty if it names none.
-    pub model: String,
+    pub needs: Needs,
     /// As it was written, since a `Value` would round long numbers.
     pub body: Box<RawValue>,
+}
+
+/// What decides which holders a request needs.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Needs {
+    /// Empty if it names none.
+    pub model: String,
+    pub verify: Option<bool>,
 }
 
 /// A line that gets no answer.
@@ -101,7 +108,10 @@ fn parse(bytes: &[u8], line: usize) -> Result<Request, String> {
         line,
         id: id_of(json!([custom_id, url, exactly(&body).map_err(within_line)?])),
         loose_id: id_of(json!([custom_id, url, json["body"]])),
-        model: json["body"]["model"].as_str().unwrap_or_default().into(),
+        needs: Needs {
+            model: json["body"]["model"].as_str().unwrap_or_default().into(),
+            verify: json["body"]["verify"].as_bool(),
+        },
         custom_id,
         url,
         body,
