@@ -6,7 +6,7 @@ import os
 import subprocess
 
 import pytest
-from harness import ENVIRONMENT, PATIENCE, Process, until
+from harness import ENVIRONMENT, PATIENCE, Process, run, until
 from test_small_disks import parts, world  # noqa: F401
 
 # ruff: noqa: F811
@@ -76,3 +76,25 @@ def test_a_holder_with_no_room_for_copies_serves_from_the_file_and_leaves_the_ro
     holder.until("serving")
     until(lambda: "keep the model's own files" in holder.stderr())
     assert world.answers() and parts(disk) == {}
+
+
+def fill(disk):
+    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True)
+
+
+def test_a_peer_with_a_full_disk_comes_back_to_its_blocks_though_it_could_now_hold_more(world):
+    disk = world.disk(5)
+    world.stock(disk, "2..5")
+    fill(disk)
+    assert world.serve(disk, "--span 5").until("serving")["blocks"] == [2, 5]
+
+
+def test_a_peer_with_a_full_disk_takes_its_swarm_s_new_key(world):
+    disk = world.disk(5)
+    for key in [world.folder / "old", world.folder / "new"]:
+        run("key", key)
+        founder = world.swarm.keep(Process(f"serve --span 0 --model seeded:2 --swarm-key {key}"))
+        peer = world.swarm.keep(Process(f"serve --join {founder.address} --swarm-key {key} --data {disk}/data"))
+        peer.until("serving")
+        peer.kill()
+        fill(disk)

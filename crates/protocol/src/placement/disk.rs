@@ -67,6 +67,14 @@ impl Disk {
         let rank = |span: Span| (overlap(span, self.last_span.as_slice()), self.stored_of(span));
         spans(span.len(), blocks).max_by_key(|&it| rank(it)).filter(|&best| rank(best) > rank(span))
     }
+
+    /// The longest span of fewer than `len` blocks that is all stored, as near to the last as can be.
+    pub fn shorter_span(&self, len: u16, blocks: u16) -> Option<Span> {
+        (1..len).rev().find_map(|len| {
+            let whole = spans(len, blocks).filter(|&span| self.stored_of(span) == len);
+            whole.max_by_key(|&span| overlap(span, self.last_span.as_slice()))
+        })
+    }
 }
 
 fn spans(len: u16, blocks: u16) -> impl Iterator<Item = Span> {

@@ -403,7 +403,9 @@ impl Memory {
 
     fn set(&mut self, pin: Pin) -> anyhow::Result<()> {
         let is_same_swarm = |old: &Pin| {
-            (old.label(), old.is_private, &old.key_hash) == (pin.label(), pin.is_private, &pin.key_hash)
+            // Only a founder needs the key's hash, to tell that it has deleted the key.
+            (old.label(), old.is_private) == (pin.label(), pin.is_private)
+                && (old.key_hash == pin.key_hash || pin.is_own_key != Some(true))
         };
         match self.write(PIN_FILE, &serde_json::to_vec(&pin)?) {
             // The old file still binds the folder to this swarm, so a full disk need not keep the peer out.
