@@ -168,6 +168,13 @@ def a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_sh
         assert "dnat" not in router.run("nft", "list chain inet filter prerouting_miniupnpd")
 
 
+def a_port_is_forwarded_by_upnp_to_the_machine_s_new_address(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no\nsecure_mode=no")
+    started(world, ada, f"serve --invite --model {MODEL}")
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    until(lambda: "192.168.0.77:4001" in router.run("nft", "list chain inet filter prerouting_miniupnpd"))
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -179,6 +186,7 @@ STORIES = [
     a_founder_who_has_come_back_by_a_friend_s_invitation_can_still_make_a_new_key,
     a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitation,
     a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut,
+    a_port_is_forwarded_by_upnp_to_the_machine_s_new_address,
 ]
 
 

@@ -23,6 +23,8 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 /// A port that the router forwards, under the same number, to this machine.
 pub struct Mapping {
     router: Router,
+    /// Where the peer listens. If that is on all addresses, `inside` follows the machine's.
+    listen: SocketAddr,
     pub inside: SocketAddrV4,
     outside_ip: Ipv4Addr,
 }
@@ -46,7 +48,7 @@ impl Mapping {
         };
         let open = async |found: anyhow::Result<(Router, Ipv4Addr)>| {
             let (router, outside_ip) = found?;
-            let mapping = Mapping { router, inside, outside_ip };
+            let mapping = Mapping { router, listen, inside, outside_ip };
             mapping.renew().await.map(|()| mapping)
         };
         let attempts = select_ok([by_upnp.then(open).boxed_local(), by_nat_pmp.then(open).boxed_local()]);
@@ -74,8 +76,14 @@ impl Mapping {
         let (mut renewed, mut is_failing) = (Instant::now(), false);
         loop {
             sleep(ASK_EVERY).await;
-            let is_unchanged =
-                matches!(timeout(PATIENCE, self.outside_ip()).await, Ok(Ok(ip)) if ip == self.outside_ip);
+            let has_moved =
+                own_ip(self.listen.ip()).is_some_and(|ip| ip != *self.inside.ip() && is_lost(self.inside));
+            if has_moved {
+                // A router forwards a port to only one address.
+                self.close().await;
+            }
+            let is_unchanged = !has_moved
+                && matches!(timeout(PATIENCE, self.outside_ip()).await, Ok(Ok(ip)) if ip == self.outside_ip);
             if is_unchanged && !is_failing && renewed.elapsed() < RENEW_EVERY {
                 continue;
             }
@@ -84,7 +92,9 @@ impl Mapping {
                 continue;
             }
             // A router that has restarted may also take requests at another port, so it is searched for again.
-            if let Some(mapping) = Mapping::request(self.inside.into()).await {
+            if let Some(mapping) =
+                Mapping::request(if has_moved { self.listen } else { self.inside.into() }).await
+            {
                 mapping.outside().filter(|&new| Some(new) != self.outside()).into_iter().for_each(&on_moved);
                 (*self, renewed, is_failing) = (mapping, Instant::now(), false);
             } else if !std::mem::replace(&mut is_failing, true) {
@@ -148,6 +158,10 @@ fn own_ip(ip: IpAddr) -> Option<Ipv4Addr> {
     let socket = UdpSocket::bind((ip, 0)).ok()?;
     socket.connect(SSDP).ok()?;
     if let IpAddr::V4(own) = socket.local_addr().ok()?.ip() { Some(own) } else { None }
+}
+
+fn is_lost(socket: SocketAddrV4) -> bool {
+    UdpSocket::bind((*socket.ip(), 0)).is_err()
 }
 
 /// NAT-PMP has no search, and only Linux is asked for its router. Elsewhere UPnP must do.
