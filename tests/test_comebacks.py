@@ -175,6 +175,16 @@ def a_port_is_forwarded_by_upnp_to_the_machine_s_new_address(world):
     until(lambda: "192.168.0.77:4001" in router.run("nft", "list chain inet filter prerouting_miniupnpd"))
 
 
+def a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers(world):
+    ada = world.internet.server()
+    ada.ip("address flush dev up0", "address add 172.17.0.1/16 dev lo")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    assert "172.17.0.1" in founder.latest("listening")["address"]
+    connect(ada)
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -187,6 +197,7 @@ STORIES = [
     a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitation,
     a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut,
     a_port_is_forwarded_by_upnp_to_the_machine_s_new_address,
+    a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
 ]
 
 

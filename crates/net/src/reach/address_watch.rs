@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::late_route::LateRoute;
 use super::probe::{Verdict, is_heard, is_own, is_private_ip, verdict};
 use crate::{JoinAddress, NodeOptions};
 
@@ -53,6 +54,8 @@ pub struct AddressWatch {
     told: Option<SocketAddr>,
     /// The address that has just come, to a machine that had none.
     first: Option<SocketAddr>,
+    /// Of a founder, until another machine has called it.
+    late_route: Option<LateRoute>,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
@@ -83,6 +86,7 @@ impl AddressWatch {
         is_given: bool,
     ) -> AddressWatch {
         AddressWatch {
+            late_route: (options.is_founder() && !is_given).then(|| LateRoute::awaited(announced)).flatten(),
             options,
             bound: if is_local(announced) { announced } else { (bound.ip(), announced.port()).into() },
             announced: Some(announced),
@@ -109,6 +113,7 @@ impl AddressWatch {
         if had_none && self.first.is_none_or(|first| scope(first.ip()) < scope(at.ip())) {
             self.first = Some(at);
         }
+        self.late_route.iter_mut().for_each(|route| route.on_new_address(at));
         self.on_interfaces_changed();
     }
 
@@ -138,6 +143,7 @@ impl AddressWatch {
         if from.ip().to_canonical().is_loopback() || from.ip() == to.ip() {
             return;
         }
+        self.late_route = None;
         if !is_private_ip(from.ip()) {
             self.sees_outside_callers = true;
         } else if self.was_public && self.sees_outside_callers {
@@ -153,10 +159,16 @@ impl AddressWatch {
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
     ) -> Poll<Move> {
+        if let Some(at) = self.late_route.as_mut().filter(|_| !self.is_given).and_then(LateRoute::look) {
+            (self.late_route, self.first) = (None, Some(at).filter(|&at| Some(at) != self.announced));
+        }
         if let to @ Some(at) = self.first {
             let from = self.announced;
-            *self =
-                AddressWatch { told: self.told, ..AddressWatch::new(self.options.clone(), at, at, false) };
+            *self = AddressWatch {
+                told: self.told,
+                late_route: self.late_route.take(),
+                ..AddressWatch::new(self.options.clone(), at, at, false)
+            };
             self.on_interfaces_changed();
             return Poll::Ready(Move { from, to });
         }

@@ -9,6 +9,7 @@ mod behaviours;
 mod boxed;
 mod call_back;
 mod gate;
+mod late_route;
 mod links;
 mod probe;
 mod relayed_peer;

@@ -103,7 +103,7 @@ impl Door {
         invitation_to(node, host, inside)
     }
 
-    /// An invitation that was printed before the network or the router was up leads no friend here. After one, this
+    /// An invitation that was printed before the network or the router was up leads no friend here. So this
     /// prints another whenever the peer's address changes.
     pub fn invite_again(
         &self,
@@ -113,13 +113,8 @@ impl Door {
     ) -> impl Future<Output = io::Result<()>> + use<> {
         let (node, monitor, inside) = (node.clone(), peer.monitor(), self.inside.subscribe());
         let (mut told, is_host) = (peer.address().0.clone(), peer.join_address() == peer.address());
-        let awaits_router = self.follows_router && self.to_forward.is_some() && self.mapping.is_none();
-        let awaits_network = told.address.0.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
         async move {
-            while is_host
-                && (awaits_router || awaits_network)
-                && let Some(report) = monitor.report().await
-            {
+            while is_host && let Some(report) = monitor.report().await {
                 let host = &report.advert.contact;
                 if *host != told && host.address.0.parse::<SocketAddr>().is_ok() {
                     output.note(format_args!(
