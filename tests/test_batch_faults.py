@@ -146,6 +146,12 @@ FORGETFUL = """
 import http.server, socket
 class Handler(http.server.BaseHTTPRequestHandler):
     has_forgotten = False
+    def handle(self):
+        if self.rfile.peek(1).startswith(b"\\5"):
+            for asked, answer in [(3, [5, 0]), (10, [5, 0, 0, 1, 0, 0, 0, 0, 0, 0])]:
+                self.rfile.read(asked)
+                self.wfile.write(bytes(answer))
+        super().handle()
     def do_GET(self):
         self.wfile.write(b"HTTP/1.0 200 OK\\r\\nContent-Length: 2\\r\\n\\r\\n{}")
     def do_POST(self):
@@ -162,7 +168,8 @@ server.serve_forever()
 """
 
 
-def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connection(tmp_path, request):
+@pytest.mark.parametrize("variables", ["", "no_proxy= http_proxy=socks5://127.0.0.1:8080 RELAY_GATEWAY=http://192.0.2.1"], ids=["direct", "socks"])
+def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connection(tmp_path, request, variables):
     """A socket that is closed while under repair sends nothing, like one that loses its power."""
     if reason := internet.why_not():
         pytest.skip(f"no network namespaces: {reason}")
@@ -172,7 +179,7 @@ def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connect
     request.addfinalizer(forgetful.kill)
     forgetful.stdout.readline()
     write_requests(tmp_path, 1, 1, 1)
-    machine.run(RELAY, "batch", tmp_path / "in", tmp_path / "out")
+    machine.run("env", *variables.split(), RELAY, "batch", tmp_path / "in", tmp_path / "out")
     assert read_batch(tmp_path / "out") == {"0": {}}
 
 

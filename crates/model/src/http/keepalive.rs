@@ -3,7 +3,7 @@
 //! An answer may rightly be silent for minutes. Only probes show that its server has rebooted, or that a router has forgotten it.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -11,6 +11,8 @@ use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport,
 };
+
+use super::socks;
 
 /// Systems give up after about nine unanswered probes.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -35,19 +37,32 @@ impl<Proxied: Transport> Connector<Proxied> for Tcp {
         if proxied.is_some() {
             return Ok(proxied.map(Either::A));
         }
-        let share = || super::CONNECT_TIMEOUT / details.addrs.len() as u32;
-        let mut stream = Err(io::Error::from(ErrorKind::AddrNotAvailable));
-        for address in details.addrs.iter() {
-            stream = stream.or_else(|_| TcpStream::connect_timeout(address, share()));
-        }
-        let stream = stream?;
-        stream.set_nodelay(true)?;
-        SockRef::from(&stream)
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))?;
+        let stream = match details.config.proxy().filter(|proxy| socks::is_socks(proxy)) {
+            Some(proxy) => {
+                let stream =
+                    dial(&details.resolver.resolve(proxy.uri(), details.config, details.timeout)?)?;
+                socks::open_tunnel(&stream, proxy, details)?;
+                stream
+            }
+            None => dial(&details.addrs)?,
+        };
         let buffers =
             LazyBuffers::new(details.config.input_buffer_size(), details.config.output_buffer_size());
         Ok(Some(Either::B(Connection { stream, buffers })))
     }
+}
+
+fn dial(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let share = || super::CONNECT_TIMEOUT / addresses.len() as u32;
+    let mut stream = Err(io::Error::from(ErrorKind::AddrNotAvailable));
+    for address in addresses {
+        stream = stream.or_else(|_| TcpStream::connect_timeout(address, share()));
+    }
+    let stream = stream?;
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))?;
+    Ok(stream)
 }
 
 impl Transport for Connection {

@@ -1,6 +1,7 @@
 //! HTTP clients, with one policy for proxies, keepalive and the deadlines of connecting.
 
 mod keepalive;
+mod socks;
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use ureq::config::ConfigBuilder;
 use ureq::tls::TlsConfig;
 use ureq::typestate::AgentScope;
 use ureq::unversioned::resolver::Resolver;
-use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector, SocksConnector};
+use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector};
 use ureq::{Agent, Proxy};
 use url::{Host, Url};
 
@@ -35,10 +36,7 @@ pub fn agent(
         .timeout_resolve(Some(CONNECT_TIMEOUT))
         .timeout_connect(Some(CONNECT_TIMEOUT));
     let connector =
-        ().chain(SocksConnector::default())
-            .chain(ConnectProxyConnector::default())
-            .chain(keepalive::Tcp)
-            .chain(RustlsConnector::default());
+        ().chain(ConnectProxyConnector::default()).chain(keepalive::Tcp).chain(RustlsConnector::default());
     Agent::with_parts(configure(config).build(), connector, resolver)
 }
 
