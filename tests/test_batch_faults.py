@@ -197,6 +197,23 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
 
 
+def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path):
+    if reason := internet.why_not():
+        pytest.skip(f"no namespaces: {reason}")
+    write_requests(tmp_path, 1, 1, 1)
+    server.permits.release()
+    (tmp_path / "hosts").write_text("127.0.0.1 box\n")
+    script = f'hostname box && mount --bind hosts /etc/hosts && exec "$0" batch in out --gateway http://box:{server.server_port}'
+    command = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c", script, RELAY]
+    subprocess.run(command, cwd=tmp_path, env={**ENVIRONMENT, "http_proxy": server.url}, check=True)
+
+
+def test_a_key_may_have_a_line_s_end_after_it(swarm, start, tmp_path):
+    swarm.serve("0..8")
+    write_requests(tmp_path, 1, 1, 1)
+    assert end(start(swarm.gateway("--api-key secret"), "--api-key", "secret\r"))[0] == 0
+
+
 FAILING_SYNC = """
 #include <errno.h>
 #include <unistd.h>

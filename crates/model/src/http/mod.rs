@@ -3,8 +3,10 @@
 mod keepalive;
 mod socks;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use ureq::config::ConfigBuilder;
 use ureq::tls::TlsConfig;
 use ureq::typestate::AgentScope;
@@ -47,11 +49,46 @@ pub fn proxy_for(url: &Url) -> Option<Proxy> {
         Host::Ipv4(ip) => ip.is_loopback() || ip.is_unspecified(),
         Host::Ipv6(ip) => ip.to_canonical().is_loopback() || ip.is_unspecified(),
     };
-    // The library would take any scheme's variable, but it knows `NO_PROXY`.
-    if is_loopback || Proxy::try_from_env()?.is_no_proxy(&url.origin().ascii_serialization().parse().ok()?) {
+    // The library would take any scheme's variable, but it knows the wildcards of `NO_PROXY`.
+    let mut exemptions = ["no_proxy", "NO_PROXY"].into_iter().flat_map(std::env::var);
+    if is_loopback
+        || exemptions.any(|list| is_exempt(url, &list))
+        || Proxy::try_from_env()?.is_no_proxy(&url.origin().ascii_serialization().parse().ok()?)
+    {
         return None;
     }
     let names = [format!("{}_proxy", url.scheme()), "all_proxy".into()];
     let mut names = names.into_iter().flat_map(|name| [name.clone(), name.to_uppercase()]);
     names.find_map(|name| Proxy::new(&std::env::var(name).ok()?).ok())
+}
+
+/// Whether `list` has the host of `url`, a domain above it, or a network that it is in, as curl reads `no_proxy`.
+fn is_exempt(url: &Url, list: &str) -> bool {
+    let has = |entry: &str, ip: IpAddr| {
+        entry.parse() == Ok(ip) || entry.parse::<IpNet>().is_ok_and(|net| net.contains(&ip))
+    };
+    list.to_lowercase().split(',').map(str::trim).filter(|entry| !entry.is_empty()).any(|entry| {
+        match url.host() {
+            Some(Host::Domain(name)) => {
+                format!(".{name}").ends_with(&format!(".{}", entry.trim_start_matches('.')))
+            }
+            Some(Host::Ipv4(ip)) => has(entry, ip.into()),
+            Some(Host::Ipv6(ip)) => has(entry, ip.into()),
+            None => false,
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_proxy_takes_domains_and_networks() {
+        let is_direct = |host| {
+            is_exempt(&format!("http://{host}:80").parse().unwrap(), "Corp.test, 10.0.0.0/8,,fd00::/8")
+        };
+        assert!(["corp.test", "gw.corp.test", "10.9.0.1", "[fd00::1]"].into_iter().all(is_direct));
+        assert!(!["acorp.test", "corp.test.other", "11.0.0.1"].into_iter().any(is_direct));
+    }
 }

@@ -63,13 +63,14 @@ impl Caller {
         stall_timeout: Duration,
         parallel: usize,
     ) -> anyhow::Result<Caller> {
-        let proxy = relay_model::http::proxy_for(url);
+        let proxy = relay_model::http::proxy_for(url).filter(|_| !names_this_machine(url));
         let through = proxy.as_ref().map(|it| format!(" through the proxy {}:{}", it.host(), it.port()));
         let origin = url.origin().ascii_serialization() + &through.unwrap_or_default();
         let agent = relay_model::http::agent(DefaultResolver::default(), |config| {
             config.proxy(proxy).max_idle_connections(parallel).max_idle_connections_per_host(parallel)
         });
         let url = url.as_str().trim_end_matches('/').trim_end_matches("/v1").into();
+        let key = key.map(|key| key.trim().into());
         let (models, lookout, hindrance) = Default::default();
         let caller = Caller { agent, url, key, stall_timeout, models, lookout, hindrance };
         let advice =
@@ -172,6 +173,12 @@ impl Caller {
             _ => Ok(response),
         }
     }
+}
+
+fn names_this_machine(url: &Url) -> bool {
+    url.host_str()
+        .zip(sysinfo::System::host_name())
+        .is_some_and(|(host, own)| host.eq_ignore_ascii_case(&own))
 }
 
 fn answer(request: &Request, response: &Response<Vec<u8>>) -> Result<Answer, Failure> {
