@@ -1,6 +1,7 @@
 """Founders who come back before their network, by `--data` alone, or with a new identity or key. All run at once."""
 
 import json
+import subprocess
 import sys
 
 import pytest
@@ -169,8 +170,15 @@ def a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_sh
 
 
 def a_port_is_forwarded_by_upnp_to_the_machine_s_new_address(world):
-    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no\nsecure_mode=no")
-    started(world, ada, f"serve --invite --model {MODEL}")
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    # In its secure mode, only a reboot would make the router drop the old address's mapping.
+    daemon, config = world.internet.processes[-1], world.folder / "miniupnpd.conf"
+    daemon.kill(), daemon.wait()
+    config.write_text(config.read_text().replace("secure_mode=yes", "secure_mode=no"))
+    world.internet.processes.append(subprocess.Popen(daemon.args, stderr=subprocess.DEVNULL))
+    until(lambda: ":1900" in router.run("ss", "-uln"))
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: "by UPnP" in founder.said())
     ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
     until(lambda: "192.168.0.77:4001" in router.run("nft", "list chain inet filter prerouting_miniupnpd"))
 
