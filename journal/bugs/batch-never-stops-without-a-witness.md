@@ -8,8 +8,8 @@
 
 **Cause.** The batch's clock asks `/health`, which was content with one holder. The requests' own clocks start again at each `busy`.
 
-**Fix.** `/health` asks for two holders where requests must be verified. The batch tells it of a request's own `verify`.
+**Fix.** The batch tells `/health` of its requests' `verify`, and that asks for two holders where they must be verified. A plain `/health` is unchanged, since it promises 200 with one holder.
 
 **Test.** `test_a_large_batch_stops_for_want_of_a_second_holder_only_if_it_must_be_verified` in `tests/test_batch_faults.py`.
 
-**Cost.** A gateway with `--verify` is unhealthy until every block has two holders.
+**Cost.** None.

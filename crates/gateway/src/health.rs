@@ -15,11 +15,13 @@ pub fn routes() -> Router<Arc<App>> {
     Router::new().route("/health", get(health)).route("/v1/health", get(health))
 }
 
-/// Healthy if every block has a holder, by a current survey. Where requests must be verified, it needs two.
+/// Healthy if every block has a holder, by a current survey. Given a request's `verify`, or `default` for a request
+/// that has none, it asks for as many holders as that request needs.
 async fn health(State(app): State<Arc<App>>, RawQuery(query): RawQuery) -> Result<Json<Value>, ApiError> {
-    let asked =
-        query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("verify=")?.parse().ok());
-    let needs_two = asked.or(app.options.verify) == Some(true);
+    let needs_two = query
+        .unwrap_or_default()
+        .split('&')
+        .any(|pair| pair == "verify=true" || pair == "verify=default" && app.options.verify == Some(true));
     let holders = holders(&app.surveyor.current_peers().await, app.client.model().info().blocks);
     match holders.iter().filter(|&&count| count == 0).count() {
         0 if needs_two && holders.contains(&1) => {

@@ -114,8 +114,8 @@ impl Caller {
                 swarm = format!("/swarms/{}", index + 1);
             }
         }
-        let query = verify.map(|verify| format!("?verify={verify}")).unwrap_or_default();
-        self.send(Method::GET, &format!("{swarm}/v1/health{query}"), "")
+        let verify = verify.map_or("default".into(), |verify| verify.to_string());
+        self.send(Method::GET, &format!("{swarm}/v1/health?verify={verify}"), "")
     }
 
     /// The outer error would befall every request.
