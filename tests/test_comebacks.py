@@ -193,6 +193,15 @@ def a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_contai
     assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
 
 
+def data_alone_looks_an_announced_name_up_again(world):
+    ada, pin = world.internet.server(), world.folder / "ada/swarm.json"
+    again = f"serve --data {pin.parent}"
+    stop(started(world, ada, f"{again} --model {MODEL} --listen 0.0.0.0:4001 --announce localhost:4001"))
+    # As if the name had had another address then.
+    pin.write_text(pin.read_text().replace("127.0.0.1", "127.0.0.2"))
+    assert world.type(ada, again).latest("listening")["address"].startswith("/ip4/127.0.0.1/tcp/4001/")
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -206,6 +215,7 @@ STORIES = [
     a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut,
     a_port_is_forwarded_by_upnp_to_the_machine_s_new_address,
     a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
+    data_alone_looks_an_announced_name_up_again,
 ]
 
 

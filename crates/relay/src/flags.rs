@@ -130,17 +130,23 @@ pub fn socket(text: &str) -> Result<SocketAddr, &'static str> {
 
 pub fn sockets(text: &str) -> Result<Sockets, &'static str> {
     let sockets = text.to_socket_addrs().ok().map(Vec::from_iter).filter(|sockets| !sockets.is_empty());
-    sockets.map(Sockets).ok_or("write HOST:PORT, as in 0.0.0.0:4001; port 0 picks a free one")
+    sockets
+        .map(|all| Sockets { text: text.into(), all })
+        .ok_or("write HOST:PORT, as in 0.0.0.0:4001; port 0 picks a free one")
 }
 
 /// All that a `HOST:PORT` stands for, which is at least one.
 #[derive(Clone)]
-pub struct Sockets(Vec<SocketAddr>);
+pub struct Sockets {
+    /// As the user wrote it.
+    pub text: String,
+    all: Vec<SocketAddr>,
+}
 
 impl Sockets {
     /// The first of that version of IP, or else the first.
     pub fn preferring(&self, ipv6: bool) -> SocketAddr {
-        *self.0.iter().find(|socket| socket.is_ipv6() == ipv6).unwrap_or(&self.0[0])
+        *self.all.iter().find(|socket| socket.is_ipv6() == ipv6).unwrap_or(&self.all[0])
     }
 }
 
@@ -151,7 +157,8 @@ mod tests {
     #[test]
     fn a_name_with_both_versions_of_ip_stands_for_the_one_that_is_listened_on() {
         let [v6, v4] = ["[2001:db8::1]:1", "198.51.100.1:1"].map(|at| at.parse().unwrap());
-        assert_eq!([false, true].map(|ipv6| Sockets(vec![v6, v4]).preferring(ipv6)), [v4, v6]);
-        assert_eq!(Sockets(vec![v6]).preferring(false), v6);
+        let named = |all| Sockets { text: "ada.test:1".into(), all };
+        assert_eq!([false, true].map(|ipv6| named(vec![v6, v4]).preferring(ipv6)), [v4, v6]);
+        assert_eq!(named(vec![v6]).preferring(false), v6);
     }
 }

@@ -129,10 +129,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let is_recalled = args.data.is_some() && memory.listen().is_some();
     let usual = (founds_by_invitation && !is_recalled).then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into());
     let listen = args.listen.or(usual);
-    let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
-    let place = Place::new(listen, args.announce.as_ref().map(|it| it.preferring(is_ipv6)), &swarm, &memory);
+    let place = Place::new(listen, args.announce.as_ref(), &swarm, &memory);
     let place = if founds_by_invitation { place.in_invitation() } else { place };
-    let (mut options, is_alone) = args.peer_options(&swarm, model, place, &memory, output).await?;
+    let (mut options, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
     if let Some(data) = &data {
         match data.identity(&options.node, output).await {
             Ok(identity) => {
@@ -170,7 +169,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let is_probed = options.announce.is_none() && !node.is_founder();
     let seeks_address = options.announce.is_none() && options.listen.ip().is_unspecified();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
-    memory.pin_place(&peer, place.listen, place.announce)?;
+    memory.pin_place(&peer, place.listen, place.announce, place.announce_text)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
@@ -325,7 +324,7 @@ impl Args {
         &self,
         swarm: &Swarm,
         model: Option<Model>,
-        place: Place,
+        place: &Place,
         memory: &Memory,
         output: Output,
     ) -> anyhow::Result<(PeerOptions, bool)> {

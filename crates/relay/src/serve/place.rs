@@ -6,14 +6,16 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use relay_net::{JoinAddress, is_private_ip};
 
 use super::REVIEW_EVERY;
+use crate::flags::Sockets;
 use crate::output::Output;
 use crate::swarm::{Memory, Swarm};
 
 /// What the peer's owner has chosen, now or earlier.
-#[derive(Clone, Copy)]
 pub struct Place {
     pub listen: Option<SocketAddr>,
     pub announce: Option<SocketAddr>,
+    /// As its owner wrote it.
+    pub announce_text: Option<String>,
     /// Whether `listen` is of this run.
     is_given: bool,
     /// Whether others have been told an address that leads to no other port.
@@ -24,12 +26,15 @@ impl Place {
     /// A command that names its swarm anew is taken at its word, so that a flag can be dropped.
     pub fn new(
         listen: Option<SocketAddr>,
-        announce: Option<SocketAddr>,
+        announce: Option<&Sockets>,
         swarm: &Swarm,
         memory: &Memory,
     ) -> Place {
         let recalls = listen.is_none() && !swarm.is_named();
-        let announce = announce.or(memory.announce().filter(|_| recalls && !swarm.has_named_model()));
+        let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
+        let given = announce.map(|it| (it.preferring(is_ipv6), it.text.clone()));
+        let recalled = || (recalls && !swarm.has_named_model()).then(|| memory.announce())?;
+        let (announce, announce_text) = given.or_else(recalled).unzip();
         // Earlier releases kept only where it was dialed. A founder whom the internet dialed was open to all.
         let outside = memory.socket().filter(|last| {
             memory.has_founded() && announce.is_none() && !is_private_ip(last.ip()) && is_missing(last.ip())
@@ -38,6 +43,7 @@ impl Place {
         Place {
             listen: listen.or(last.filter(|_| recalls)),
             announce,
+            announce_text,
             is_given: listen.is_some(),
             is_published: announce.is_some(),
         }
@@ -49,7 +55,7 @@ impl Place {
     }
 
     /// Where to listen. Unless that is given, it is the last run's port if free, so that those who remember this peer find it again.
-    pub async fn socket(self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
+    pub async fn socket(&self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
         let (default, last) = (default_socket(join).ip(), memory.socket());
         let ip = match (self.listen, last) {
             (Some(given), _) if self.is_given => return given,

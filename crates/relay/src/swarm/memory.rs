@@ -17,7 +17,7 @@ use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
-use crate::flags::cache_dir;
+use crate::flags::{cache_dir, sockets};
 
 pub const PIN_FILE: &str = "swarm.json";
 /// With this a peer can open its checkpoint while nobody else is up.
@@ -299,8 +299,12 @@ impl Memory {
     }
 
     /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
-    pub fn announce(&self) -> Option<SocketAddr> {
-        self.pin.as_ref().filter(|_| self.has_founded())?.announce
+    /// It comes with its text. A host name that cannot be looked up now stands for its last address.
+    pub fn announce(&self) -> Option<(SocketAddr, String)> {
+        let pin = self.pin.as_ref().filter(|_| self.has_founded())?;
+        let last = pin.announce?;
+        let text = pin.announce_text.clone().unwrap_or_else(|| last.to_string());
+        Some((sockets(&text).map_or(last, |now| now.preferring(last.is_ipv6())), text))
     }
 
     /// Records the swarm that `flags` have led to.
@@ -332,6 +336,7 @@ impl Memory {
             socket: self.pin.as_ref().and_then(|pin| pin.socket),
             listen: self.listen(),
             announce: self.pin.as_ref().and_then(|pin| pin.announce),
+            announce_text: self.pin.as_ref().and_then(|pin| pin.announce_text.clone()),
         })?;
         self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
@@ -343,6 +348,7 @@ impl Memory {
         peer: &Peer,
         listen: Option<SocketAddr>,
         announce: Option<SocketAddr>,
+        announce_text: Option<String>,
     ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
@@ -350,7 +356,7 @@ impl Memory {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), listen, announce, ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.

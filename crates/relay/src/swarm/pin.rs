@@ -40,6 +40,9 @@ pub struct Pin {
     /// `--announce`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub announce: Option<SocketAddr>,
+    /// The same as the user wrote it, so that a host name is looked up again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub announce_text: Option<String>,
 }
 
 /// What tells one model from another in the names of files.
