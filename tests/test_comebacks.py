@@ -202,6 +202,16 @@ def data_alone_looks_an_announced_name_up_again(world):
     assert world.type(ada, again).latest("listening")["address"].startswith("/ip4/127.0.0.1/tcp/4001/")
 
 
+def a_founder_announces_her_global_address_and_not_her_unique_local_one(world):
+    for ips in [("2001:db8::5", "fd00::5"), ("fd00::5", "2001:db8::5")]:
+        ada = world.internet.server()
+        if "inet6" not in ada.run("ip", "address", "show", "lo"):
+            pytest.skip("the kernel has no IPv6")
+        ada.ip(*(f"address add {ip}/64 dev up0 nodad" for ip in ips))
+        founder = world.type(ada, f"serve --model {MODEL} --listen [::]:4001")
+        assert founder.latest("listening")["address"].startswith("/ip6/2001:db8::5/")
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -216,6 +226,7 @@ STORIES = [
     a_port_is_forwarded_by_upnp_to_the_machine_s_new_address,
     a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
     data_alone_looks_an_announced_name_up_again,
+    a_founder_announces_her_global_address_and_not_her_unique_local_one,
 ]
 
 

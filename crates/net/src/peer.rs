@@ -322,16 +322,18 @@ async fn run(
 }
 
 /// Says where it can be dialed. Of all interfaces, that is the first address that reaches beyond its own link.
+/// In IPv6 a global one goes first.
 pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
     drop(TcpListener::bind(socket)?);
     swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
     let mut best: Option<SocketAddr> = None;
+    let reach = |at: SocketAddr| (scope(at.ip()), !matches!(at.ip(), IpAddr::V6(ip) if ip.is_unique_local()));
     let search = async {
-        while best.is_none_or(|best| socket.ip().is_unspecified() && scope(best.ip()) < Scope::Network) {
+        while best.is_none_or(|best| socket.ip().is_unspecified() && reach(best) < (Scope::Network, true)) {
             if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
                 best = socket_of(&address)
-                    .filter(|new| best.is_none_or(|old| scope(old.ip()) < scope(new.ip())))
+                    .filter(|new| best.is_none_or(|old| reach(old) < reach(*new)))
                     .or(best);
             }
         }
