@@ -206,6 +206,7 @@ def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path):
     script = f'hostname box && mount --bind hosts /etc/hosts && exec "$0" batch in out --gateway http://box:{server.server_port}'
     command = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c", script, RELAY]
     subprocess.run(command, cwd=tmp_path, env={**ENVIRONMENT, "http_proxy": server.url}, check=True)
+    assert server.seen[0] == "/v1/models"
 
 
 def test_a_key_may_have_a_line_s_end_after_it(swarm, start, tmp_path):

@@ -79,7 +79,7 @@ def test_a_holder_with_no_room_for_copies_serves_from_the_file_and_leaves_the_ro
 
 
 def fill(disk):
-    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True)
+    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True, check=False)
 
 
 def test_a_peer_with_a_full_disk_comes_back_to_its_blocks_though_it_could_now_hold_more(world):

@@ -125,7 +125,7 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn socket(text: &str) -> Result<SocketAddr, &'static str> {
-    Ok(sockets(text)?.0[0])
+    Ok(sockets(text)?.all[0])
 }
 
 pub fn sockets(text: &str) -> Result<Sockets, &'static str> {
