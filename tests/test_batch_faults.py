@@ -117,6 +117,20 @@ def test_a_large_batch_stops_at_a_hole_in_its_own_swarm_and_in_no_other(swarm, s
         assert end(start(gateway, "--stall-timeout", "1s", answers="again"))[0] == 4
 
 
+def test_a_large_batch_stops_for_want_of_a_second_holder_only_if_it_must_be_verified(swarm, start, tmp_path):
+    swarm.serve("0..8", "--step-ms 20")
+    victim = swarm.serve("0..8")
+    strict, lax = swarm.gateway("--verify --draft none"), swarm.gateway("--no-verify")
+    victim.kill()
+    write_requests(tmp_path, 200, 3, 30)
+    code, _, stderr = end(start(strict, "--stall-timeout", "3s"))
+    assert code == 4 and "one more holder" in stderr
+    (tmp_path / "in").write_text((tmp_path / "in").read_text().replace('"prompt"', '"verify": true, "prompt"'))
+    assert end(start(lax, "--stall-timeout", "1s"))[0] == 4
+    (tmp_path / "in").write_text(request_line('{"verify": false, "prompt": [1], "max_tokens": 25}'))
+    assert end(start(strict, "--stall-timeout", "1s"))[0] == 0
+
+
 def test_a_batch_stops_when_its_gateway_hangs(swarm, start, tmp_path):
     swarm.serve("0..8", "--step-ms 100")
     gateway = swarm.gateway("--draft none")
@@ -132,6 +146,12 @@ FORGETFUL = """
 import http.server, socket
 class Handler(http.server.BaseHTTPRequestHandler):
     has_forgotten = False
+    def handle(self):
+        if self.rfile.peek(1).startswith(b"\\5"):
+            for asked, answer in [(3, [5, 0]), (10, [5, 0, 0, 1, 0, 0, 0, 0, 0, 0])]:
+                self.rfile.read(asked)
+                self.wfile.write(bytes(answer))
+        super().handle()
     def do_GET(self):
         self.wfile.write(b"HTTP/1.0 200 OK\\r\\nContent-Length: 2\\r\\n\\r\\n{}")
     def do_POST(self):
@@ -148,7 +168,8 @@ server.serve_forever()
 """
 
 
-def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connection(tmp_path, request):
+@pytest.mark.parametrize("variables", ["", "no_proxy= http_proxy=socks5://127.0.0.1:8080 RELAY_GATEWAY=http://192.0.2.1"], ids=["direct", "socks"])
+def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connection(tmp_path, request, variables):
     """A socket that is closed while under repair sends nothing, like one that loses its power."""
     if reason := internet.why_not():
         pytest.skip(f"no network namespaces: {reason}")
@@ -158,7 +179,7 @@ def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connect
     request.addfinalizer(forgetful.kill)
     forgetful.stdout.readline()
     write_requests(tmp_path, 1, 1, 1)
-    machine.run(RELAY, "batch", tmp_path / "in", tmp_path / "out")
+    machine.run("env", *variables.split(), RELAY, "batch", tmp_path / "in", tmp_path / "out")
     assert read_batch(tmp_path / "out") == {"0": {}}
 
 
@@ -174,6 +195,24 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
 
     server.url = "http://gateway.invalid"
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
+
+
+def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path):
+    if reason := internet.why_not():
+        pytest.skip(f"no namespaces: {reason}")
+    write_requests(tmp_path, 1, 1, 1)
+    server.permits.release()
+    (tmp_path / "hosts").write_text("127.0.0.1 box\n")
+    script = f'hostname box && mount --bind hosts /etc/hosts && exec "$0" batch in out --gateway http://box:{server.server_port}'
+    command = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c", script, RELAY]
+    subprocess.run(command, cwd=tmp_path, env={**ENVIRONMENT, "http_proxy": server.url}, check=True)
+    assert server.seen[0] == "/v1/models"
+
+
+def test_a_key_may_have_a_line_s_end_after_it(swarm, start, tmp_path):
+    swarm.serve("0..8")
+    write_requests(tmp_path, 1, 1, 1)
+    assert end(start(swarm.gateway("--api-key secret"), "--api-key", "secret\r"))[0] == 0
 
 
 FAILING_SYNC = """

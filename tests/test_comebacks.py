@@ -1,6 +1,7 @@
 """Founders who come back before their network, by `--data` alone, or with a new identity or key. All run at once."""
 
 import json
+import subprocess
 import sys
 
 import pytest
@@ -158,6 +159,59 @@ def a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitatio
         assert refused.child.wait(PATIENCE) == 2 and "nobody would be shut out" in refused.said()
 
 
+def a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+    again = f"serve --invite --data {world.folder}/ada"
+    for place in [f"--listen 0.0.0.0:5000 --announce {ada.public_ip}:5000", f"--listen {AT_HOME}:4001"]:
+        stop(first := started(world, ada, f"{again} --model {MODEL} {place}"))
+        stop(second := started(world, ada, again))
+        assert second.latest("invitation")["invitation"] == first.latest("invitation")["invitation"]
+        assert "dnat" not in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+
+
+def a_port_is_forwarded_by_upnp_to_the_machine_s_new_address(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    # In its secure mode, only a reboot would make the router drop the old address's mapping.
+    daemon, config = world.internet.processes[-1], world.folder / "miniupnpd.conf"
+    daemon.kill(), daemon.wait()
+    config.write_text(config.read_text().replace("secure_mode=yes", "secure_mode=no"))
+    world.internet.processes.append(subprocess.Popen(daemon.args, stderr=subprocess.DEVNULL))
+    until(lambda: ":1900" in router.run("ss", "-uln"))
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: "by UPnP" in founder.said())
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    until(lambda: "192.168.0.77:4001" in router.run("nft", "list chain inet filter prerouting_miniupnpd"))
+
+
+def a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers(world):
+    ada = world.internet.server()
+    ada.ip("address flush dev up0", "address add 172.17.0.1/16 dev lo")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    assert "172.17.0.1" in founder.latest("listening")["address"]
+    connect(ada)
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+
+
+def data_alone_looks_an_announced_name_up_again(world):
+    ada, pin = world.internet.server(), world.folder / "ada/swarm.json"
+    again = f"serve --data {pin.parent}"
+    stop(started(world, ada, f"{again} --model {MODEL} --listen 0.0.0.0:4001 --announce localhost:4001"))
+    # As if the name had had another address then.
+    pin.write_text(pin.read_text().replace("127.0.0.1", "127.0.0.2"))
+    assert world.type(ada, again).latest("listening")["address"].startswith("/ip4/127.0.0.1/tcp/4001/")
+
+
+def a_founder_announces_her_global_address_and_not_her_unique_local_one(world):
+    for ips in [("2001:db8::5", "fd00::5"), ("fd00::5", "2001:db8::5")]:
+        ada = world.internet.server()
+        if "inet6" not in ada.run("ip", "address", "show", "lo"):
+            pytest.skip("the kernel has no IPv6")
+        ada.ip(*(f"address add {ip}/64 dev up0 nodad" for ip in ips))
+        founder = world.type(ada, f"serve --model {MODEL} --listen [::]:4001")
+        assert founder.latest("listening")["address"].startswith("/ip6/2001:db8::5/")
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -168,6 +222,11 @@ STORIES = [
     so_does_a_gateway_that_knows_nobody_else,
     a_founder_who_has_come_back_by_a_friend_s_invitation_can_still_make_a_new_key,
     a_founder_who_has_deleted_her_key_does_not_pass_it_on_from_the_old_invitation,
+    a_founder_who_invites_keeps_her_place_and_opens_no_port_that_she_had_kept_shut,
+    a_port_is_forwarded_by_upnp_to_the_machine_s_new_address,
+    a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
+    data_alone_looks_an_announced_name_up_again,
+    a_founder_announces_her_global_address_and_not_her_unique_local_one,
 ]
 
 

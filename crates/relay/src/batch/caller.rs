@@ -15,7 +15,7 @@ use url::Url;
 
 use super::answers;
 use super::lookout::Lookout;
-use super::requests::{Failure, Request};
+use super::requests::{Failure, Needs, Request};
 use crate::failure::{BadInput, NoHolder};
 
 /// Between two tries, on average.
@@ -63,13 +63,14 @@ impl Caller {
         stall_timeout: Duration,
         parallel: usize,
     ) -> anyhow::Result<Caller> {
-        let proxy = relay_model::http::proxy_for(url);
+        let proxy = relay_model::http::proxy_for(url).filter(|_| !names_this_machine(url));
         let through = proxy.as_ref().map(|it| format!(" through the proxy {}:{}", it.host(), it.port()));
         let origin = url.origin().ascii_serialization() + &through.unwrap_or_default();
         let agent = relay_model::http::agent(DefaultResolver::default(), |config| {
             config.proxy(proxy).max_idle_connections(parallel).max_idle_connections_per_host(parallel)
         });
         let url = url.as_str().trim_end_matches('/').trim_end_matches("/v1").into();
+        let key = key.map(|key| key.trim().into());
         let (models, lookout, hindrance) = Default::default();
         let caller = Caller { agent, url, key, stall_timeout, models, lookout, hindrance };
         let advice =
@@ -92,9 +93,9 @@ impl Caller {
 
     /// Returns once the gateway, or a holder that a request needs, has been missing for too long.
     pub fn watch(&self) -> anyhow::Error {
-        self.lookout.watch(self.stall_timeout, |model| {
+        self.lookout.watch(self.stall_timeout, |needs| {
             let response =
-                self.health(model).map_err(|error| anyhow!("the gateway does not answer: {error}"))?;
+                self.health(needs).map_err(|error| anyhow!("the gateway does not answer: {error}"))?;
             match refusal(&response) {
                 Some(Refusal { code, message }) if code == "no_holder" => bail!(NoHolder(message)),
                 _ => Ok(()),
@@ -103,7 +104,7 @@ impl Caller {
     }
 
     /// That of the swarm which the gateway takes `model` to mean.
-    fn health(&self, model: &str) -> Result<Response<Vec<u8>>, ureq::Error> {
+    fn health(&self, Needs { model, verify }: &Needs) -> Result<Response<Vec<u8>>, ureq::Error> {
         let mut swarm = String::new();
         if self.models.len() > 1 {
             let name = String::from_iter(model.bytes().map(|byte| format!("%{byte:02X}")));
@@ -113,12 +114,13 @@ impl Caller {
                 swarm = format!("/swarms/{}", index + 1);
             }
         }
-        self.send(Method::GET, &format!("{swarm}/v1/health"), "")
+        let verify = verify.map_or("default".into(), |verify| verify.to_string());
+        self.send(Method::GET, &format!("{swarm}/v1/health?verify={verify}"), "")
     }
 
     /// The outer error would befall every request.
     pub fn ask(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
-        self.lookout.during(&request.model, || self.persevere(request))
+        self.lookout.during(&request.needs, || self.persevere(request))
     }
 
     fn persevere(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
@@ -171,6 +173,12 @@ impl Caller {
             _ => Ok(response),
         }
     }
+}
+
+fn names_this_machine(url: &Url) -> bool {
+    url.host_str()
+        .zip(sysinfo::System::host_name())
+        .is_some_and(|(host, own)| host.eq_ignore_ascii_case(&own))
 }
 
 fn answer(request: &Request, response: &Response<Vec<u8>>) -> Result<Answer, Failure> {

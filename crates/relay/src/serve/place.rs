@@ -6,38 +6,56 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use relay_net::{JoinAddress, is_private_ip};
 
 use super::REVIEW_EVERY;
+use crate::flags::Sockets;
 use crate::output::Output;
 use crate::swarm::{Memory, Swarm};
 
 /// What the peer's owner has chosen, now or earlier.
-#[derive(Clone, Copy)]
 pub struct Place {
     pub listen: Option<SocketAddr>,
     pub announce: Option<SocketAddr>,
+    /// As its owner wrote it.
+    pub announce_text: Option<String>,
     /// Whether `listen` is of this run.
     is_given: bool,
+    /// Whether others have been told an address that leads to no other port.
+    is_published: bool,
 }
 
 impl Place {
     /// A command that names its swarm anew is taken at its word, so that a flag can be dropped.
     pub fn new(
         listen: Option<SocketAddr>,
-        announce: Option<SocketAddr>,
+        announce: Option<&Sockets>,
         swarm: &Swarm,
         memory: &Memory,
     ) -> Place {
         let recalls = listen.is_none() && !swarm.is_named();
-        let announce = announce.or(memory.announce().filter(|_| recalls && !swarm.has_named_model()));
+        let is_ipv6 = listen.or(memory.listen()).is_some_and(|socket| socket.is_ipv6());
+        let given = announce.map(|it| (it.preferring(is_ipv6), it.text.clone()));
+        let recalled = || (recalls && !swarm.has_named_model()).then(|| memory.announce())?;
+        let (announce, announce_text) = given.or_else(recalled).unzip();
         // Earlier releases kept only where it was dialed. A founder whom the internet dialed was open to all.
         let outside = memory.socket().filter(|last| {
             memory.has_founded() && announce.is_none() && !is_private_ip(last.ip()) && is_missing(last.ip())
         });
         let last = memory.listen().or(outside.map(|last| (any_ip_like(last), last.port()).into()));
-        Place { listen: listen.or(last.filter(|_| recalls)), announce, is_given: listen.is_some() }
+        Place {
+            listen: listen.or(last.filter(|_| recalls)),
+            announce,
+            announce_text,
+            is_given: listen.is_some(),
+            is_published: announce.is_some(),
+        }
+    }
+
+    /// For a founder whose invitation names it.
+    pub fn in_invitation(self) -> Place {
+        Place { is_published: true, ..self }
     }
 
     /// Where to listen. Unless that is given, it is the last run's port if free, so that those who remember this peer find it again.
-    pub async fn socket(self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
+    pub async fn socket(&self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
         let (default, last) = (default_socket(join).ip(), memory.socket());
         let ip = match (self.listen, last) {
             (Some(given), _) if self.is_given => return given,
@@ -52,8 +70,7 @@ impl Place {
         };
         let chosen = self.listen.filter(|chosen| chosen.port() != 0);
         let wanted = SocketAddr::new(ip, chosen.or(last).map_or(0, |socket| socket.port()));
-        // An address that is announced leads to no other port.
-        let is_needed = chosen.is_some() && self.announce.is_some();
+        let is_needed = chosen.is_some() && self.is_published;
         if is_needed || TcpListener::bind(wanted).is_ok() { wanted } else { (ip, 0).into() }
     }
 }

@@ -17,7 +17,7 @@ use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
-use crate::flags::cache_dir;
+use crate::flags::{cache_dir, sockets};
 
 pub const PIN_FILE: &str = "swarm.json";
 /// With this a peer can open its checkpoint while nobody else is up.
@@ -102,9 +102,12 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.key_hash == Some(key_hash(key)))
     }
 
-    /// Whether it last ran that model with a key that its own folder kept.
-    pub fn had_own_key(&self, model: &Label) -> bool {
-        self.pin.as_ref().is_some_and(|pin| pin.is_own_key && pin.label() == *model)
+    /// Whether it last ran that model with a key that its own folder kept. `None` if an earlier release ran it with some key.
+    pub fn had_own_key(&self, model: &Label) -> Option<bool> {
+        self.pin
+            .as_ref()
+            .filter(|pin| pin.is_private && pin.label() == *model)
+            .map_or(Some(false), |pin| pin.is_own_key)
     }
 
     /// It is to found a swarm, whichever it had joined.
@@ -202,14 +205,15 @@ impl Memory {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
         let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
         // Without a word, the only holder would wait for weights that nobody has.
-        let warn =
-            |error: &ModelError| tracing::warn!("{error}; meanwhile its weights must come from other peers");
+        let warn = |error: &ModelError| {
+            tracing::warn!("{error}; meanwhile its weights must come from --data or other peers")
+        };
         let own =
             pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).inspect_err(warn).ok());
         if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
         {
             tracing::warn!(
-                "{}; until then its weights must come from other peers",
+                "{}; until then its weights must come from --data or other peers",
                 changed(file.display(), folder)
             );
         }
@@ -295,8 +299,12 @@ impl Memory {
     }
 
     /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
-    pub fn announce(&self) -> Option<SocketAddr> {
-        self.pin.as_ref().filter(|_| self.has_founded())?.announce
+    /// It comes with its text. A host name that cannot be looked up now stands for its last address.
+    pub fn announce(&self) -> Option<(SocketAddr, String)> {
+        let pin = self.pin.as_ref().filter(|_| self.has_founded())?;
+        let last = pin.announce?;
+        let text = pin.announce_text.clone().unwrap_or_else(|| last.to_string());
+        Some((sockets(&text).map_or(last, |now| now.preferring(last.is_ipv6())), text))
     }
 
     /// Records the swarm that `flags` have led to.
@@ -322,12 +330,13 @@ impl Memory {
             commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
-            is_own_key: flags.is_own_key && self.is_binding,
+            is_own_key: Some(flags.is_own_key && self.is_binding),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),
             listen: self.listen(),
             announce: self.pin.as_ref().and_then(|pin| pin.announce),
+            announce_text: self.pin.as_ref().and_then(|pin| pin.announce_text.clone()),
         })?;
         self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
@@ -339,6 +348,7 @@ impl Memory {
         peer: &Peer,
         listen: Option<SocketAddr>,
         announce: Option<SocketAddr>,
+        announce_text: Option<String>,
     ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
@@ -346,7 +356,7 @@ impl Memory {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), listen, announce, ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.
@@ -399,7 +409,9 @@ impl Memory {
 
     fn set(&mut self, pin: Pin) -> anyhow::Result<()> {
         let is_same_swarm = |old: &Pin| {
-            (old.label(), old.is_private, &old.key_hash) == (pin.label(), pin.is_private, &pin.key_hash)
+            // Only a founder needs the key's hash, to tell that it has deleted the key.
+            (old.label(), old.is_private) == (pin.label(), pin.is_private)
+                && (old.key_hash == pin.key_hash || pin.is_own_key != Some(true))
         };
         match self.write(PIN_FILE, &serde_json::to_vec(&pin)?) {
             // The old file still binds the folder to this swarm, so a full disk need not keep the peer out.
