@@ -120,7 +120,24 @@ def a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes(world)
         raise Apart()
 
 
+def peers_on_loopback_serve_their_own_machine_without_their_founder(world):
+    founder = found_alone(world)
+    join = lambda args: world.type(founder.machine, f"serve --join 127.0.0.1:4001 {args}")
+    member, peer = join("--span 0 --listen 127.0.0.1:4002"), join("--blocks 0..8")
+    assert peer.latest("circuit") and member.latest("complete")
+    world.flags = "--join 127.0.0.1:4002"
+    is_served_through_a_relay(world, founder.machine)
+    founder.child.kill()
+    founder.child.wait()
+    if world.generate(founder.machine, 1, tokens=1)[0].child.wait(2 * PATIENCE):
+        raise Apart()
+
+
 STORIES = [
+    pytest.param(
+        peers_on_loopback_serve_their_own_machine_without_their_founder,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-on-loopback-needs-its-relay.md"),
+    ),
     pytest.param(
         a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
         marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-housemate-announces-its-home-address.md"),
