@@ -6,8 +6,8 @@
 use super::Grammar;
 use crate::{Logprobs, Model};
 
-/// How a token begins by which a model ends a number, in JSON or in tags.
-const ENDINGS: &[u8] = b",}]<\"% \t\r\n";
+/// How a token begins by which a model ends a number: in JSON, in tags, or as in a version or a date.
+const ENDINGS: &[u8] = b".:/-,}]<\"% \t\r\n";
 /// So many of the likeliest tokens show what a model wants.
 const LIKELIEST: usize = 20;
 
