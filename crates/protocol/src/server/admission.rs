@@ -3,7 +3,6 @@
 //! A repair needs only room and a queue that it can bear. A new session must also leave a reserve for repairs, and
 //! waits while any session starves.
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
@@ -108,21 +107,13 @@ impl Admission {
             }
             true => used + kept <= cache,
         };
-        let room_for_verified = |block| {
-            (demand.is_verified() && !is_repair)
-                .then(|| self.places.room_for_verified(block, cache, length))?
-        };
         let full_blocks = |unstarted| {
             let stalled_below = if may_displace { demand.rank } else { 0 };
-            let ignore = Ignore { stalled_below, unstarted, unverified: false, pauses: !is_repair };
+            let ignore = Ignore { stalled_below, unstarted, pauses: !is_repair, ..Ignore::default() };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
             let lately_used = if unstarted { 0 } else { self.places.lately_used() };
-            let verified =
-                LazyCell::new(|| store.forecast(span, Some(growth), Ignore { unverified: true, ..ignore }));
-            let fits_twice = |block| {
-                room_for_verified(block)
-                    .is_none_or(|room| verified[usize::from(block - span.start)] <= room.max(length))
-            };
+            let fits_twice =
+                |block| is_repair || !growth.is_verified || self.fits_twice(store, block, growth, ignore);
             let mut full =
                 peaks.filter(|&it| !fits(it, lately_used) || !fits_twice(it.0)).map(|(block, _)| block);
             full.next().map(|first| Span::new(first, full.next_back().unwrap_or(first) + 1))
@@ -139,6 +130,23 @@ impl Admission {
             return Err(Refusal::Backlogged);
         }
         if !is_repair && applicant.is_saturated { Err(Refusal::Full(span)) } else { Ok(()) }
+    }
+
+    /// Whether a block's verified sessions, and this new one, would have places for both chains after a loss.
+    fn fits_twice<K: Copy + Ord + std::hash::Hash>(
+        &self,
+        store: &KvStore<K>,
+        block: u16,
+        growth: Growth,
+        ignore: Ignore,
+    ) -> bool {
+        let (cache, length) = (self.capacity.into(), store.charge(growth.end).into());
+        self.places.room_for_verified(block, cache, length).is_none_or(|room| {
+            // A session that fits none of the smaller holders takes no place there from another.
+            let all_but_verified_within = Some(self.places.third_cache(block, cache).unwrap_or(cache));
+            let ignore = Ignore { all_but_verified_within, ..ignore };
+            store.forecast(Span::new(block, block + 1), Some(growth), ignore)[0] <= room.max(length)
+        })
     }
 
     /// Whether a replica would take the room of awaited ones. The reserve may hold those, since a repair can evict them.
@@ -269,6 +277,20 @@ mod tests {
             admission.check(&half_full(500), &Applicant { is_continued, ..applicant(Class::Prefill, 400, 0) })
         };
         assert_eq!([check(false), check(true)], [Err(Refusal::Full(ALL)), Ok(())]);
+    }
+
+    #[test]
+    fn a_verified_answer_that_fits_no_small_holder_takes_no_place_from_short_ones() {
+        let holders = [1000, 200]
+            .map(|cache_positions| crate::Advert { cache_positions, ..crate::Advert::idle(1, ALL, 1.0) });
+        let (own, others) = (crate::Advert::idle(0, ALL, 1.0), holders.each_ref());
+        let (mut admission, mut store) = (Admission::new(1000), half_full(500));
+        admission.places.review(&own, &others, &others, std::iter::empty());
+        store.set_standing(
+            0,
+            Standing::Running { admitted: Reverse(Time::ZERO), growth: demand(500, 1).into() },
+        );
+        assert_eq!(admission.check(&store, &applicant(Class::Prefill, 64, 1)), Ok(()));
     }
 
     #[test]

@@ -104,10 +104,16 @@ pub(super) struct Ignore {
     pub stalled_below: u64,
     /// Running replicas that have computed nothing yet, and may never.
     pub unstarted: bool,
-    /// Running replicas of sessions that have only one chain.
-    pub unverified: bool,
+    /// Running replicas, but for those of verified sessions that end within this length.
+    pub all_but_verified_within: Option<u64>,
     /// That replicas have [paused](KvStore::pause). They then count as if they went on now, and might never end.
     pub pauses: bool,
+}
+
+impl Ignore {
+    fn leaves_out(self, growth: Growth) -> bool {
+        self.all_but_verified_within.is_some_and(|most| !growth.is_verified || u64::from(growth.end) > most)
+    }
 }
 
 /// A replica as a forecast sees it.
@@ -322,7 +328,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
                 ))
             }
             Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
-            Standing::Running { growth, .. } if ignore.unverified && !growth.is_verified => None,
+            Standing::Running { growth, .. } if ignore.leaves_out(growth) => None,
             Standing::Running { growth, .. } => {
                 Some(growing(entry.span, growth.length.max(entry.positions), growth))
             }

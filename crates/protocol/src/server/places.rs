@@ -96,6 +96,14 @@ impl Places {
         Some(room(false)?.max(room(true)?))
     }
 
+    /// The KV cache of a block's third largest holder, if this peer's is `own`.
+    pub fn third_cache(&self, block: u16, own: u64) -> Option<u64> {
+        let others = self.others.iter().filter(|it| it.span.contains(block));
+        let mut caches = Vec::from_iter(others.map(|it| it.cache).chain([own]));
+        caches.sort_unstable();
+        caches.into_iter().nth_back(2)
+    }
+
     /// Whether each session of any one holder would still find a place.
     pub fn suffice(&self, own: Prospect) -> bool {
         let others = || self.others.iter().filter(|it| it.span.contains(own.block));
