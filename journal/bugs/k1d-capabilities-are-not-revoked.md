@@ -14,7 +14,7 @@ no message has to undo another.
 `a_revocation_that_is_lost_is_repeated_and_a_peer_that_is_taken_back_reads_with_a_new_token` in `crates/protocol/tests/strangers/departures.rs`.
 
 **Attacked.** By reading. A revocation was sent only over an open connection. Without one it was dropped, and the answer to the next spec, which dials, passed for its
-confirmation. It now dials too (`a_revocation_dials_its_source` in `client/replica/readers.rs`). One that a flooded source's rate limiter drops, just before it admits the spec, is still lost.
+confirmation. It now dials too (`a_revocation_dials_its_source` in `client/replica/readers.rs`). One that a flooded source's rate limiter drops, just before it admits the spec, was still lost, which is [fixed](security-a-lost-revocation.md).
 
 **Cost.** The protocol has changed, though no encoding has: an `Unsubscribe` from a replica's own client is a revocation. A peer of an earlier build ignores it, and refuses later generations'
 tokens, so the client would carry those rows itself. That mix has not been run. A departure costs a message or two, and a peer that was away has to fetch the rows that it missed.

@@ -36,6 +36,7 @@ impl Pipeline {
                 self.reconcile_at = now;
             }
             _ if id != replica.id => {}
+            Message::Unsubscribe { reader, .. } => replica.on_revoked(shared, reader.nonce),
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
                 if self.carry(now, shared, progress, id.epoch, *serial, rows) {
                     return;

@@ -473,10 +473,19 @@ impl Replica {
 
     /// Takes back the token of a `reader` that has left the session.
     pub fn revoke(&mut self, now: Time, shared: &mut Shared, reader: NodeId) {
-        self.readers.on_revoked(reader, self.exchange.next_serial());
+        self.readers.on_revoked(reader);
         if !shared.detector.is_suspect(self.peer()) {
             self.send_revocations(now, shared);
         }
+    }
+
+    /// Takes its peer's word that it has revoked this `capability` token.
+    pub fn on_revoked(&mut self, shared: &Shared, capability: u64) {
+        let secret = shared.secret.of_replica(self.id);
+        let is_meant =
+            |&(reader, generation): &(NodeId, u16)| secret.capability_of(reader, generation) == capability;
+        let revoked = self.readers.unconfirmed().find(is_meant);
+        revoked.into_iter().for_each(|(reader, _)| self.readers.on_acknowledged(reader));
     }
 
     fn send_revocations(&self, now: Time, shared: &mut Shared) {
@@ -518,7 +527,6 @@ impl Replica {
         self.reported = (status.received, status.computed);
         self.provenance.on_received(status.received);
         self.vouching.on_status(status);
-        self.readers.on_answered(status.serial);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }

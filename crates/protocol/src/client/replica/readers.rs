@@ -11,8 +11,8 @@ struct Entry {
     /// How many of its tokens have been revoked.
     generation: u16,
     holds_token: bool,
-    /// Its last revocation is repeated until the spec with this serial, or a later one, has been answered.
-    unconfirmed: Option<u32>,
+    /// How many of those revocations the replica's peer has acknowledged. The next is repeated before each spec.
+    acknowledged: u16,
 }
 
 impl Readers {
@@ -31,7 +31,7 @@ impl Readers {
         {
             self.0.remove(oldest);
         }
-        self.0.push(Entry { node, generation: 0, holds_token: true, unconfirmed: None });
+        self.0.push(Entry { node, generation: 0, holds_token: true, acknowledged: 0 });
     }
 
     /// The nodes that hold a token.
@@ -39,21 +39,22 @@ impl Readers {
         self.0.iter().filter(|it| it.holds_token).map(|it| it.node)
     }
 
-    /// Notes that a node's token is revoked, ahead of the spec with this `serial`.
-    pub fn on_revoked(&mut self, node: NodeId, serial: u32) {
+    pub fn on_revoked(&mut self, node: NodeId) {
         for entry in self.0.iter_mut().filter(|it| it.node == node) {
-            (entry.holds_token, entry.unconfirmed) = (false, Some(serial));
-            entry.generation = entry.generation.wrapping_add(1);
+            (entry.holds_token, entry.generation) = (false, entry.generation.wrapping_add(1));
         }
     }
 
-    /// The node and generation of each revoked token that the replica may not have heard of.
+    /// Each node that has revoked tokens of which the replica may not have heard, and the generation of the oldest.
     pub fn unconfirmed(&self) -> impl Iterator<Item = (NodeId, u16)> {
-        self.0.iter().filter(|it| it.unconfirmed.is_some()).map(|it| (it.node, it.generation.wrapping_sub(1)))
+        self.0.iter().filter(|it| it.acknowledged != it.generation).map(|it| (it.node, it.acknowledged))
     }
 
-    pub fn on_answered(&mut self, serial: u32) {
-        self.0.iter_mut().for_each(|it| _ = it.unconfirmed.take_if(|first| *first <= serial));
+    /// The replica has heard of that token of `node`.
+    pub fn on_acknowledged(&mut self, node: NodeId) {
+        for entry in self.0.iter_mut().filter(|it| it.node == node) {
+            entry.acknowledged = entry.acknowledged.wrapping_add(1);
+        }
     }
 }
 
@@ -64,7 +65,7 @@ mod tests {
     use crate::client::testing::*;
     use crate::{Message, Output, Time};
 
-    /// Else it would be dropped for want of a connection, and the answer to the spec that dials one would pass for its confirmation.
+    /// Else it would be dropped for want of a connection.
     #[test]
     fn a_revocation_dials_its_source() {
         let mut shared = Shared::knowing([holder(1, ALL)]);
