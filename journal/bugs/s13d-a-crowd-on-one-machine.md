@@ -16,7 +16,7 @@ A repair now takes 0.5 to 4.3 s beside such a crowd, and a first token 3 to 12 s
 
 **Test.** The first two tests in `crates/protocol/tests/strangers/crowds.rs`.
 
-**Attacked.** Independently. [A crowd that also names the honest holder's machine](s13f-a-crowd-names-the-honest-machine.md) got round it, which is fixed for holders that the client has heard. It is still got round by one that is spread over 256 IPv6 networks,
-which one home connection may have, and by one on three machines that grants and computes nothing: no token came in 25 s. On three machines, those that ignore or refuse cost a repair at most 2.5 s.
+**Attacked.** Independently. [A crowd that also names the honest holder's machine](s13f-a-crowd-names-the-honest-machine.md) got round it, which is fixed for holders that the client has heard. So did [one in a home's 256 IPv6 networks](strangers-one-home-s-ipv6-networks.md).
+It is still got round by one on three machines that grants and computes nothing: no token came in 25 s. On three machines, those that ignore or refuse cost a repair at most 2.5 s.
 
 **Cost.** An honest machine with several holders of a block, or a relay with several such guests, is passed over for a while by a session that three of them have refused. A swarm that is all on one machine is as before.

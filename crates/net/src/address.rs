@@ -101,11 +101,11 @@ pub(crate) fn socket_of(address: &Multiaddr) -> Option<SocketAddr> {
     parts.all(|part| matches!(part, Protocol::P2p(_))).then_some(SocketAddr::new(ip, port))
 }
 
-/// An IPv4 address, or the 64 bits of an IPv6 address that a household is given. All others count as one.
+/// An IPv4 address, or the 56 bits of an IPv6 address that a household is given. All others count as one.
 pub(crate) fn source_of(address: &Multiaddr) -> SourceIp {
     SourceIp(match socket_of(address).map(|socket| socket.ip().to_canonical()) {
         Some(IpAddr::V4(ip)) => ip.to_bits().into(),
-        Some(IpAddr::V6(ip)) => (ip.to_bits() >> 64) as u64,
+        Some(IpAddr::V6(ip)) => (ip.to_bits() >> 64) as u64 & !0xff,
         None => 0,
     })
 }
@@ -136,6 +136,13 @@ mod tests {
         assert_eq!(dialable(&through(&relay.0)), None);
         assert_eq!(socket_of(&circuit(&relay.0)), None);
         assert_eq!(socket_of(&"/ip4/127.0.0.1/tcp/1/ip4/127.0.0.2/tcp/2".parse().unwrap()), None);
+    }
+
+    #[test]
+    fn all_of_a_home_s_ipv6_networks_are_one_source() {
+        let [first, last, next_door] = ["100", "1ff", "200"]
+            .map(|network| source_of(&format!("/ip6/2001:db8:0:{network}::1/tcp/1").parse().unwrap()));
+        assert!(first == last && last != next_door);
     }
 
     #[test]

@@ -54,12 +54,12 @@ impl Address {
     }
 
     /// The same for all addresses of one machine, whatever the port. Behind a relay it is the relay's. One machine may have a
-    /// whole IPv6 network of 64 bits.
+    /// whole IPv6 network of 56 bits, which is what a home is usually given.
     pub(crate) fn machine(&self) -> u64 {
         let place = self.0.rsplit('@').next().unwrap_or_default();
         match place.parse::<SocketAddr>().map(|socket| socket.ip().to_canonical()) {
             Ok(IpAddr::V4(ip)) => xxh3_64(&ip.octets()),
-            Ok(IpAddr::V6(ip)) => xxh3_64(&ip.octets()[..8]),
+            Ok(IpAddr::V6(ip)) => xxh3_64(&ip.octets()[..7]),
             Err(_) => xxh3_64(place.trim_end_matches(|letter: char| letter.is_ascii_digit()).as_bytes()),
         }
     }

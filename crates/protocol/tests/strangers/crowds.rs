@@ -233,3 +233,17 @@ fn a_crowd_at_its_own_address_does_not_hide_a_holder_that_the_client_has_never_h
 fn nor_does_one_that_makes_up_addresses_hide_such_a_holder() {
     check_each_manner(|manner| World::new(100.0, manner, half_nowhere).entered_by_door());
 }
+
+#[test]
+fn a_crowd_in_all_the_ipv6_networks_of_one_home_is_one_machine() {
+    check_each_manner(|manner| {
+        World::new(100.0, manner, |nth| format!("[2001:db8:0:1{:02x}::1]:{nth}", nth % 256))
+    });
+}
+
+// Known issue: journal/bugs/s13c-a-crowd-that-answers-pings.md
+#[test]
+#[should_panic(expected = "the crowd held the session up")]
+fn a_crowd_on_three_machines_holds_no_session_up() {
+    check_each_manner(|manner| World::new(100.0, manner, |nth| format!("192.0.2.{}:{nth}", nth % 3)));
+}
