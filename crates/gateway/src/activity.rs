@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::error::ApiError;
 use crate::metrics::Metrics;
+use crate::unverified::listed;
 
 /// How many seconds the dashboard's charts go back.
 const SECONDS_KEPT: usize = 120;
@@ -177,6 +178,10 @@ impl Record {
             }
             SessionEvent::Liar(peer) => {
                 tracing::warn!(parent: &self.log, peer = relay_net::peer_name(peer), "dropped for wrong arithmetic")
+            }
+            // Coding agents and Ollama's library show their users no field or header of ours.
+            SessionEvent::Unverified(ref spans) => {
+                tracing::warn!("blocks {} of answer {:016x} are not verified", listed(spans), self.id)
             }
             SessionEvent::Resumed | SessionEvent::Progress { .. } => self.change(|open| open.stall = None),
             _ => {}

@@ -10,6 +10,8 @@ use axum::response::Response;
 use relay_protocol::Span;
 use serde_json::{Value, json};
 
+use crate::error::ApiError;
+
 /// Every answer can have a header, even a binary one. A stream's names only the blocks that are known at its start.
 pub const HEADER: HeaderName = HeaderName::from_static("unverified-blocks");
 /// In a JSON answer, and at the end of a stream.
@@ -32,11 +34,24 @@ impl Unverified {
         }
     }
 
+    /// Names them in the `error` that ends a stream, which then has no [`FIELD`] although its caller has had tokens.
+    pub fn name_in(&self, mut error: ApiError) -> ApiError {
+        let spans = self.spans();
+        if !spans.is_empty() {
+            error.message += &format!(" (blocks {} were not verified)", listed(&spans));
+        }
+        error
+    }
+
     pub fn spans(&self) -> Vec<Span> {
         let blocks = Vec::from_iter(self.0.lock().expect("no holder panics").iter().copied());
         let runs = blocks.chunk_by(|block, next| block + 1 == *next);
         runs.map(|run| Span::new(run[0], run[run.len() - 1] + 1)).collect()
     }
+}
+
+pub fn listed(spans: &[Span]) -> String {
+    Vec::from_iter(spans.iter().map(Span::to_string)).join(", ")
 }
 
 pub fn as_json(spans: &[Span]) -> Value {
@@ -48,9 +63,9 @@ pub async fn tell(mut request: Request, next: Next) -> Response {
     let unverified = Unverified::default();
     request.extensions_mut().insert(unverified.clone());
     let mut response = next.run(request).await;
-    let spans = Vec::from_iter(unverified.spans().iter().map(Span::to_string));
+    let spans = unverified.spans();
     if !spans.is_empty() {
-        response.headers_mut().insert(HEADER, spans.join(", ").try_into().expect("spans are ASCII"));
+        response.headers_mut().insert(HEADER, listed(&spans).try_into().expect("spans are ASCII"));
     }
     response
 }

@@ -185,6 +185,8 @@ pub async fn generate_with<R: Reply>(
     }
     let (share, mut steps) = charged::<R>(&caller, &order, at_once, steps)?;
     let first_steps = opening(&mut steps, caller.asked + LATEST_START).await?;
+    let unverified = caller.unverified.clone();
+    let steps = steps.map_err(move |error| unverified.name_in(error));
     let events = events(reply, count, stream::iter(first_steps).map(Ok).chain(steps));
     // The reply holds parts of the request, also after its sessions have failed.
     let events = events.inspect(move |_| _ = &charge);
