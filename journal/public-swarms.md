@@ -13,6 +13,7 @@ would halve the capacity of private swarms and of `relay up`, where there is no 
 | **any of the addresses joined by, any advert or any connection is beyond loopback, or is a circuit; and that is never forgotten** | every remote peer is reached through a tunnel on loopback, and advertises that |
 
 The first three were rejected by reading, and not built. The last is `net/src/strangers.rs`. It is in the client library, so no command can forget it. The lab turns it off.
+Tunnels [have since been told apart](bugs/verifying-a-swarm-behind-tunnels-passes-for-local.md) too.
 
 A fresh client that joins on loopback knows nothing when its first session is asked for. Surveying first would delay every local session. So such a session starts unverified, the
 question is put again before each of its events, and it starts again, verified, if the answer changes before its first result. A route is shown before it can influence a token, and only after its

@@ -47,7 +47,7 @@ def message(kind, *fields):
 
 def hello(model, listens=None):
     socket = listens and b"\0" + ipaddress.ip_address(listens[0]).packed + varint(listens[1])
-    return frame(b"\0" + (SOME + model.info if model else NONE) + (SOME + socket if socket else NONE))
+    return frame(b"\0" + (SOME + model.info if model else NONE) + (SOME + socket if socket else NONE) + NONE)
 
 
 def model_in(hello):

@@ -38,7 +38,7 @@ impl Strangers {
         }
     }
 
-    /// Notes the other end of a connection. A circuit has no socket, and may lead anywhere.
+    /// Notes the other end of a connection. A circuit or a tunnel has no socket, and may lead anywhere.
     pub fn meet(&self, socket: Option<SocketAddr>) {
         if socket.is_none_or(|socket| !socket.ip().to_canonical().is_loopback()) {
             self.is_beyond_loopback.store(true, Ordering::Relaxed);

@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod direct;
+pub mod loopback;
 #[cfg(target_os = "linux")]
 pub mod lossy;
 pub mod noise;

@@ -1,5 +1,6 @@
 //! TCP sockets, tuned for decode steps: small bursts, with pauses between, on links that may be cut for a while.
 
+use libp2p::core::ConnectedPoint;
 use libp2p::core::transport::Boxed;
 use libp2p::tcp::tokio::TcpStream;
 use libp2p::{Transport, tcp};
@@ -14,7 +15,12 @@ type Stream = TcpStream;
 /// Sockets that send at once, buffer little, and recover quickly from a cut.
 pub fn sockets() -> Boxed<Stream> {
     let sockets = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
-    let prepare = |socket: TcpStream, _| {
+    let prepare = |socket: TcpStream, endpoint: ConnectedPoint| {
+        if endpoint.is_dialer()
+            && let (Ok(own), Ok(remote)) = (socket.0.local_addr(), socket.0.peer_addr())
+        {
+            super::loopback::on_dialed(own, remote);
+        }
         #[cfg(unix)]
         open_files::on_opened(&socket.0);
         #[cfg(target_os = "linux")]

@@ -20,6 +20,7 @@ use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::clock_offset::{clock_offset, unix_s};
 use crate::settings::{IDLE, IDLE_AFTER_LAST_WORD, IDLE_UNUSED};
+use crate::transport::loopback::is_on_this_machine;
 use crate::wakeups::Source;
 
 /// How much longer than the idle limit a side waits for the other side's `Bye`, before it drops the connection.
@@ -128,7 +129,13 @@ impl Channel {
         if !self.dialed {
             self.outbox.push(&Frame::Date(unix_s()), None)?;
         }
-        self.outbox.greet(hello)
+        let caller_port = self.remote.filter(|_| !self.dialed).map(|remote| remote.port());
+        self.outbox.greet(&Hello { caller_port, ..hello.clone() })
+    }
+
+    /// Whether the other side's `hello` shows that it runs on this machine.
+    pub fn stays_on_this_machine(&self, hello: &Hello) -> bool {
+        self.remote.zip(hello.caller_port).is_some_and(|(remote, port)| is_on_this_machine(remote, port))
     }
 
     /// Whether `socket` is news: the other side is not there, has not said that it listens there, and was not sought there.

@@ -42,6 +42,8 @@ pub struct Hello {
     pub model: Option<ModelInfo>,
     /// Where a peer listens. Clients do not.
     pub listens: Option<SocketAddr>,
+    /// From the side that was dialed: the port that the call came from.
+    pub caller_port: Option<u16>,
 }
 
 /// A message's weight on the [`Edge`], and its kind.
@@ -260,7 +262,7 @@ mod tests {
     fn frames_survive_any_splitting_and_the_hello_goes_first() {
         let (mut outbox, mut bytes) = (Outbox::default(), Vec::new());
         outbox.push(&Frame::Bye, None).unwrap();
-        outbox.greet(&Hello { model: None, listens: "127.0.0.1:9".parse().ok() }).unwrap();
+        outbox.greet(&Hello { model: None, listens: "127.0.0.1:9".parse().ok(), caller_port: None }).unwrap();
         assert!(outbox.poll_write(&mut Context::from_waker(Waker::noop()), &mut bytes, None).is_ready());
 
         for piece in 1..=bytes.len() {

@@ -53,6 +53,8 @@ pub enum WireEvent {
     Wanted(NodeId, Contact),
     /// A heartbeat has said at which address the other side sees this node.
     Seen(ConnectionId, SocketAddr),
+    /// A client has been greeted by a node that has not shown itself to be on this machine.
+    OtherMachine,
     Backpressured(NodeId),
     Drained(NodeId),
     /// A connection has failed or is finished, and libp2p should close it.
@@ -314,6 +316,9 @@ impl Wire {
                     let model = |hello: &Hello| hello.model.as_ref().map(|model| model.id);
                     if model(&hello) == model(&self.hello) {
                         channel.trust();
+                        if self.is_client && !channel.stays_on_this_machine(&hello) {
+                            self.events.push_back(WireEvent::OtherMachine);
+                        }
                         self.events.extend(hello.listens.map(|socket| WireEvent::Listens(node, socket)));
                         if !channel.is_circuit() {
                             self.leave_circuits(node, connection);

@@ -27,7 +27,11 @@ impl TestSwarm {
 }
 
 pub(super) fn hello(listens: Option<SocketAddr>) -> Hello {
-    Hello { model: Some(Model::open(&ModelSpec::Hashed(8)).unwrap().info().clone()), listens }
+    Hello {
+        model: Some(Model::open(&ModelSpec::Hashed(8)).unwrap().info().clone()),
+        listens,
+        caller_port: None,
+    }
 }
 
 /// An address that hangs up on all callers, and how many there have been.
@@ -118,7 +122,7 @@ async fn a_second_hello_ends_the_connection() {
     let (mut test_swarm, contact) = TestSwarm::alone().await;
     let story = async {
         let mut stranger = Stranger::dial(&Identity::random(), &contact).await;
-        let mut stream = stranger.greet(&Hello { model: None, listens: None }).await;
+        let mut stream = stranger.greet(&Hello { model: None, listens: None, caller_port: None }).await;
         say(&mut stream, Frame::Hello(Box::new(hello(None)))).await.unwrap();
         rest_of(stream).await
     };
