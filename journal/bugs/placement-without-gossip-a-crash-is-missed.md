@@ -1,15 +1,15 @@
-# Without gossip, idle nodes miss a crash for four minutes
+# Without gossip, idle nodes missed a crash for four minutes
 
-**Status:** open (waits)
+**Status:** fixed
 
-**How it showed.** Found by an independent test of the core. After a sole holder's crash, free peers left the hole open, and an answer waited 231 s. An idle gateway's `/health` was 200 for 240 s. With gossip these took 7 to 14 s, and 5 s.
+**Found by** an independent test of the core.
 
-**Cause.** Inferred: nobody probes a peer that has once answered, so its death shows only when its advert expires.
+**How it showed.** After a sole holder's crash, free peers left the hole open, and an answer waited 231 s. An idle gateway's `/health` was 200 for 240 s. With gossip these took 7 to 14 s, and 5 s.
 
-**Tried.** Nothing yet. The test shows the hole, open for 228 s, and stands for `/health` too.
+**Cause.** Nobody probed a peer that had once answered, so its death showed only when its advert expired.
 
-**Test.** `without_gossip_a_free_peer_closes_a_hole_within_a_minute` in `crates/protocol/src/placement/known_issues.rs`, expected to fail.
+**Fix.** A peer that can move keeps in touch with one holder of each block, every 12 s (`membership/member/holder_check.rs`). A client's survey pings the peers that it has not heard for 5 s, or in a large swarm for up to a minute.
 
-**Cost.** None.
+**Test.** `without_gossip_a_free_peer_closes_a_hole_within_a_minute` in `crates/protocol/src/placement/thin_tests.rs`, whose hole is open for 18 s where it was for 228, and the test after it.
 
-**Known issue.** With `--no-gossip`, a crashed holder is missed only after about four minutes. Until then no free peer takes its blocks, and an idle gateway's `/health` stays 200.
+**Cost.** Without gossip, a peer sends about one ping a second where a chain has twelve hops.

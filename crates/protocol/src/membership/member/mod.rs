@@ -6,6 +6,7 @@
 //! | [`dht`] | writes the advert to the DHT, and reads the DHT when gossip is off or fails |
 //! | [`gossip`] | syncs with a few partners, and pushes urgent changes to them |
 //! | [`probes`] | pings a few peers, so that every failure is noticed by somebody |
+//! | [`holder_check`] | pings a holder of each block, if there is no gossip to tell of a hole |
 //! | [`crowd_check`] | pings a few of a crowd of new peers, in case it is invented |
 //! | [`callers`] | does the same for a crowd that has come in person from one address |
 //! | [`proofs`] | challenges other holders of the peer's blocks to compute them |
@@ -18,6 +19,7 @@ mod callers;
 mod crowd_check;
 mod dht;
 mod gossip;
+mod holder_check;
 mod local;
 mod own_advert;
 mod probes;
@@ -36,6 +38,7 @@ use self::callers::Callers;
 use self::crowd_check::CrowdCheck;
 use self::dht::Dht;
 use self::gossip::Gossip;
+use self::holder_check::HolderCheck;
 use self::local::Local;
 use self::own_advert::OwnAdvert;
 use self::probes::Probes;
@@ -66,6 +69,7 @@ pub(crate) struct Member {
     /// `None` if gossip is off.
     gossip: Option<Gossip>,
     probes: Probes,
+    holder_check: HolderCheck,
     proofs: Proofs,
     crowd_check: CrowdCheck,
     callers: Callers,
@@ -96,6 +100,7 @@ impl Member {
             gossip: node.strategy.gossip.then(|| Gossip::join(now, &mut local)),
             dht: Dht::new(now, &mut local),
             probes: Probes::new(now, &mut local),
+            holder_check: HolderCheck::new(now),
             proofs: Proofs::new(node.seed),
             crowd_check: CrowdCheck::default(),
             callers: Callers::default(),
@@ -310,6 +315,7 @@ impl Member {
             gossip.tick(now, late, local, self.probes.successor());
         } else {
             self.probes.mark_overdue(now, late, local);
+            self.holder_check.tick(now, local, &mut self.probes);
         }
     }
 

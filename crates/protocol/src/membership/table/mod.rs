@@ -300,6 +300,11 @@ impl Membership {
             .map(|entry| &entry.advert.contact)
     }
 
+    /// From now on only the DHT vouches for the peers that have not been heard `since` then.
+    pub(super) fn doubt_the_unheard(&mut self, since: Time) {
+        self.entries.values_mut().for_each(|entry| entry.is_from_dht |= entry.heard < Some(since));
+    }
+
     /// A filter of what the table has: of the holders of `within`, or of all peers.
     pub(super) fn filter(
         &self,
