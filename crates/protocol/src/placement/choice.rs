@@ -4,7 +4,8 @@ use rand::RngExt;
 
 use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
 use super::disk::{Disk, keep_best, overlap};
-use super::two_chains::{self, Holder, Step};
+use super::layout::{self, Holder, Step};
+use super::second_holders::ThinBlocks;
 use super::{slide, supply};
 use crate::{Advert, NodeId, PeerState, Rng, Span};
 
@@ -86,6 +87,23 @@ impl<'a> Situation<'a> {
 
     /// A span that is worth moving to, for a peer that serves.
     pub fn better_span(&self, rng: &mut Rng) -> Option<Span> {
+        let best = self.best_single_move(rng);
+        let Some((mover, place)) = self.way_past_pinned_peers(|_| true) else { return best };
+        best.filter(|&best| self.step_to_one_chain(best, |_| true).is_some())
+            .or((mover == self.me.contact.id).then_some(place))
+    }
+
+    /// Whether an announced move is still worth making, now that the rivals' intents are known.
+    pub fn is_still_better(&self, target: Span) -> bool {
+        let goes = |other: &Advert| other.contact.id < self.me.contact.id || is_under_way(other);
+        match self.way_past_pinned_peers(goes) {
+            Some(step) if step == (self.me.contact.id, target) => true,
+            Some(_) if self.step_to_one_chain(target, goes).is_none() => false,
+            _ => self.is_still_a_gain(target),
+        }
+    }
+
+    fn best_single_move(&self, rng: &mut Rng) -> Option<Span> {
         let step = self.step_to_two_chains();
         if let Some(Step::Move(mover, target)) = step {
             return self.is_next(mover).then_some(target);
@@ -94,7 +112,7 @@ impl<'a> Situation<'a> {
             return self.slide(Intents::MayComeTrue);
         }
         let coverage = self.coverage(Intents::MayComeTrue);
-        let len = self.me.span.len();
+        let (len, thin) = (self.me.span.len(), self.thin_blocks(Intents::MayComeTrue));
         // Intents take long to show in the DHT. If all who see a gap chose the worst, one would be closed in that time.
         let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
         Some(coverage.best(len, rng))
@@ -102,10 +120,11 @@ impl<'a> Situation<'a> {
             .map(|best| if rivals > 1 { self.best_after_rivals(&[], len, rivals, rng) } else { best })
             .filter(|&best| self.is_worth_moving(&coverage, best))
             .filter(|&best| step.is_none() || self.keeps_two_chains(best))
+            .filter(|&best| !thin.grow_by(self.me.span, best))
+            .or_else(|| (self.replicas == 0).then(|| thin.best_move(self.me.span, self.blocks, rng))?)
     }
 
-    /// Whether an announced move is still worth making, now that the rivals' intents are known.
-    pub fn is_still_better(&self, target: Span) -> bool {
+    fn is_still_a_gain(&self, target: Span) -> bool {
         match self.step_to_two_chains() {
             Some(Step::Move(mover, place)) => return self.is_next(mover) && place == target,
             Some(Step::Done) if !self.keeps_two_chains(target) => return false,
@@ -114,9 +133,11 @@ impl<'a> Situation<'a> {
         if !self.is_redundant() {
             return self.slide(Intents::LowerIdsWin) == Some(target);
         }
-        [Intents::LowerIdsWin, Intents::Ignored]
-            .iter()
-            .all(|&it| self.is_worth_moving(&self.coverage(it), target))
+        [Intents::LowerIdsWin, Intents::Ignored].into_iter().all(|intents| {
+            let (own, thin) = (self.me.span, self.thin_blocks(intents));
+            self.replicas == 0 && thin.shrink_by(own, target)
+                || !thin.grow_by(own, target) && self.is_worth_moving(&self.coverage(intents), target)
+        })
     }
 
     /// Whether each of this peer's blocks has another serving holder.
@@ -176,6 +197,37 @@ impl<'a> Situation<'a> {
         blocks_with_fewer(1, Span::new(0, self.blocks), claims)
     }
 
+    fn thin_blocks(&self, intents: Intents) -> ThinBlocks {
+        let spans = |intents| Vec::from_iter(self.whereabouts(intents).map(|(span, _)| span));
+        if intents != Intents::LowerIdsWin {
+            return ThinBlocks::new(self.blocks, &spans(intents));
+        }
+        // Most of a herd will stay where it is, so the blocks that it holds must not pass for deserted.
+        let mut ahead = Vec::from_iter(
+            self.others.iter().filter(|it| it.contact.id < self.me.contact.id && !is_under_way(it)),
+        );
+        ahead.sort_by_key(|other| other.contact.id);
+        let rivals = ahead.into_iter().filter_map(|other| Some((other.span, other.next?)));
+        ThinBlocks::after(self.blocks, spans(Intents::Ignored), self.me.span, rivals)
+    }
+
+    /// The next move that leads to a whole chain, if there is a hole. No overlap can slide past a pinned peer, so there a move that
+    /// fills a part of the hole may leave no way to fill the rest.
+    fn way_past_pinned_peers(&self, goes: impl Fn(&Advert) -> bool) -> Option<(NodeId, Span)> {
+        self.others.iter().find(|other| other.pinned && !other.span.is_empty())?;
+        match self.step_to_one_chain(self.me.span, goes)? {
+            Step::Move(mover, place) => Some((mover, place)),
+            Step::Done => None,
+        }
+    }
+
+    /// With this peer at `own`, and each other that `goes` where it intends to.
+    fn step_to_one_chain(&self, own: Span, goes: impl Fn(&Advert) -> bool) -> Option<Step> {
+        let place = |other: &Advert| other.next.filter(|_| goes(other)).unwrap_or(other.span);
+        let holders = self.others.iter().map(|other| Holder::new(other, place(other)));
+        layout::step_to_one_chain(holders.chain([Holder::new(self.me, own)]).collect(), self.blocks)
+    }
+
     /// It takes several moves that gain nothing by themselves, so it waits until no session would pay for them.
     fn step_to_two_chains(&self) -> Option<Step> {
         let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
@@ -185,7 +237,7 @@ impl<'a> Situation<'a> {
             return None;
         }
         let holders = self.others.iter().map(|other| Holder::new(other, other.next.unwrap_or(other.span)));
-        two_chains::next_step(holders.chain([Holder::new(self.me, self.me.span)]).collect(), self.blocks)
+        layout::step_to_two_chains(holders.chain([Holder::new(self.me, self.me.span)]).collect(), self.blocks)
     }
 
     /// Whether this peer is the `mover`, and all the others are at rest.
@@ -226,12 +278,7 @@ impl<'a> Situation<'a> {
     fn whereabouts(&self, intents: Intents) -> impl Iterator<Item = (Span, &'a Advert)> {
         self.others.iter().flat_map(move |&other| {
             let is_ahead = intents == Intents::LowerIdsWin && other.contact.id < self.me.contact.id;
-            // A serving peer whose intent is longer than its span is in the middle of a slide.
-            let is_under_way = |next: Span| match other.state {
-                PeerState::Serving => next.len() > other.span.len(),
-                state => state == PeerState::Draining,
-            };
-            let is_going = other.next.is_some_and(|next| is_ahead || is_under_way(next));
+            let is_going = other.next.is_some() && is_ahead || is_under_way(other);
             let next = other.next.filter(|_| is_going || intents == Intents::MayComeTrue);
             next.into_iter().chain((!is_going).then_some(other.span)).map(move |span| (span, other))
         })
@@ -254,4 +301,12 @@ impl<'a> Situation<'a> {
         // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
         if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }
     }
+}
+
+/// Whether a peer has begun to carry its intent out. One that serves, and whose intent is longer than its span, is in the middle of a slide.
+fn is_under_way(peer: &Advert) -> bool {
+    peer.next.is_some_and(|next| match peer.state {
+        PeerState::Serving => next.len() > peer.span.len(),
+        state => state == PeerState::Draining,
+    })
 }

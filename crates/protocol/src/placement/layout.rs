@@ -1,8 +1,8 @@
-//! Giving each block a second holder, in a small swarm that has just the memory for it.
+//! Giving each block a holder, or a second one, in a small swarm that has just the memory for it.
 //!
-//! Peers of unequal sizes may make two chains in only one way, and each has chosen its span before the later ones were known.
-//! Often no single move then gains anything. So all peers search for the same *layout*: two chains that the fewest moves lead to.
-//! They make those moves one at a time, in an order that leaves no block without a holder. After each, the same layout is one move
+//! Peers of unequal sizes may make whole chains in only one way, and each has chosen its span before the later ones were known.
+//! Often no single move then gains anything. So all peers search for the same *layout*: the chains that the fewest moves lead to.
+//! They make those moves one at a time, in an order that takes no block's last holder away. After each, the same layout is one move
 //! nearer than it was, so the moves come to an end.
 
 use crate::{Advert, NodeId, Span};
@@ -24,7 +24,7 @@ pub(super) struct Holder {
 /// What is next to be done.
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
-    /// Each block has two holders.
+    /// Each block has as many holders as are sought.
     Done,
     Move(NodeId, Span),
 }
@@ -36,28 +36,39 @@ impl Holder {
 }
 
 /// There is none if the swarm is large, has a hole or much to spare, or if no way to two chains is found.
-pub(super) fn next_step(mut holders: Vec<Holder>, blocks: u16) -> Option<Step> {
-    holders.retain(|holder| !holder.span.is_empty());
-    let (all, held) = (u32::from(blocks), holders.iter().map(|it| u32::from(it.span.len())).sum::<u32>());
-    if holders.len() > MOST_PEERS || !(2 * all..AMPLE_CHAINS * all).contains(&held) {
+pub(super) fn step_to_two_chains(mut holders: Vec<Holder>, blocks: u16) -> Option<Step> {
+    let (all, held) = (u32::from(blocks), memory(&holders));
+    if !(2 * all..AMPLE_CHAINS * all).contains(&held) {
         return None;
     }
-    holders.sort_by_key(|holder| holder.id);
-    let mut counts = vec![0; blocks.into()];
-    for holder in &holders {
-        counts[holder.span.indices()].iter_mut().for_each(|count| *count += 1);
+    let mut search = Search::new(&mut holders, blocks)?;
+    match search.counts.iter().min()? {
+        0 => None,
+        1 => search.by_fewest_moves([0, 0], held - 2 * all),
+        _ => Some(Step::Done),
     }
-    match counts.iter().min()? {
-        0 => return None,
-        1 => {}
-        _ => return Some(Step::Done),
-    }
-    let places = vec![None; holders.len()];
-    let mut search = Search { holders: &holders, blocks, counts, places, steps: 0 };
-    (1..=holders.len()).find_map(|moves| search.extend([0, 0], held - 2 * all, moves))
 }
 
-/// It lays two chains from the first block on, and always adds to the shorter.
+/// There is none if the swarm is large, or if no way is found. Sole holders move only if the others cannot do it alone.
+pub(super) fn step_to_one_chain(mut holders: Vec<Holder>, blocks: u16) -> Option<Step> {
+    let spare = memory(&holders).checked_sub(blocks.into())?;
+    let mut search = Search::new(&mut holders, blocks)?;
+    if !search.counts.contains(&0) {
+        return Some(Step::Done);
+    }
+    let is_needed = |holder: &Holder| holder.is_pinned || search.counts[holder.span.indices()].contains(&1);
+    let mut needed_stay =
+        Vec::from_iter(search.holders.iter().map(|it| Holder { is_pinned: is_needed(it), ..*it }));
+    let quiet_step = Search::new(&mut needed_stay, blocks)?.by_fewest_moves([0, blocks], spare);
+    quiet_step.or_else(|| search.by_fewest_moves([0, blocks], spare))
+}
+
+/// In blocks.
+fn memory(holders: &[Holder]) -> u32 {
+    holders.iter().map(|it| u32::from(it.span.len())).sum()
+}
+
+/// It lays two chains from the first block on, and always adds to the shorter. Where one is sought, the other counts as whole.
 struct Search<'a> {
     holders: &'a [Holder],
     blocks: u16,
@@ -69,6 +80,23 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    fn new(holders: &mut Vec<Holder>, blocks: u16) -> Option<Search<'_>> {
+        holders.retain(|holder| !holder.span.is_empty());
+        if holders.len() > MOST_PEERS {
+            return None;
+        }
+        holders.sort_by_key(|holder| holder.id);
+        let mut counts = vec![0; blocks.into()];
+        for holder in holders.iter() {
+            counts[holder.span.indices()].iter_mut().for_each(|count| *count += 1);
+        }
+        Some(Search { places: vec![None; holders.len()], holders, blocks, counts, steps: 0 })
+    }
+
+    fn by_fewest_moves(&mut self, ends: [u16; 2], spare: u32) -> Option<Step> {
+        (1..=self.holders.len()).find_map(|moves| self.extend(ends, spare, moves))
+    }
+
     /// The first move to a layout that continues chains with these `ends`, by at most `moves`, and with overlaps of at most `spare` blocks.
     fn extend(&mut self, ends: [u16; 2], spare: u32, moves: usize) -> Option<Step> {
         let (end, other_end) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
