@@ -12,7 +12,8 @@ while every block has a live holder". A known-answer test or a replay of some ro
 false row changes a token. To be sure, every row must be computed twice. That is `--verify`, at twice the cost and with two holders of every block.
 Proofs of computation would avoid the second holder, but cost the prover many times the computation itself.
 A public swarm now [verifies by default](../verify-by-default.md), which leaves the blocks that have no second holder, and sessions that are not verified.
-A stranger can still become a sole holder: by filling a hole, or by serving rightly until placement has moved the other holders elsewhere.
+A stranger can still become a sole holder: by filling a hole, or by serving rightly under two identities until placement has moved the other holders elsewhere.
+One identity no longer does, unless a hole calls them away. [liars.md](../liars.md) has that attempt, and the two designs that were weighed beside it.
 Since [sessions outlive a second holder's crash](verifying-an-unusable-holder-counts-as-a-witness.md), 4 s of the other holder's silence or reloading are enough too.
 The audit's `public` and `returning` show it.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** In an independent reading. No run has shown it.
+**How it showed.** In an independent reading. A script of the whole sequence has since shown it.
 
 **Cause.** It takes two peers of one ring that collude, and then leave. One forges the row of a right draft, which travels on. The last hop sends the first a wrong token for that position.
 The forger's successor then sends the row of that token, which replaces the draft, and its reader tells the client that the position is confirmed. The client may by then have an output that came of the forgery,
@@ -10,7 +10,8 @@ with the true prefix, and has not yet heard of the first hop's mismatch.
 
 **Fix.** A replica that has had drafts names the prefix of each row that it confirms (`tell_client` in `protocol/src/server/replica/inputs.rs`). The client counts that only once its own tokens have led to the same prefix.
 
-**Test.** `the_row_of_another_token_confirms_no_draft_of_the_session_s_own` in `protocol/src/client/replica/vouching.rs`. The whole sequence has no test.
+**Test.** `the_row_of_another_token_confirms_no_draft_of_the_session_s_own` in `protocol/src/client/replica/vouching.rs`.
+`two_peers_that_have_left_a_ring_change_no_token_by_a_forged_draft` in `crates/protocol/tests/strangers/colluders.rs` plays the whole sequence. If the client counts a confirmation whatever its prefix, as it used to, that test gets a wrong token.
 
 **Cost.** After a change of source, a few small messages in place of one.
 

@@ -159,6 +159,6 @@ fn is_same_address(one: Option<SourceIp>, other: Option<SourceIp>) -> bool {
 }
 
 /// All circuits share the default address, so there the adverts must tell.
-fn own_address(source: Option<SourceIp>) -> Option<SourceIp> {
+pub(super) fn own_address(source: Option<SourceIp>) -> Option<SourceIp> {
     source.filter(|&it| it != SourceIp::default())
 }
