@@ -1,13 +1,15 @@
-# A follow-up in a calm swarm may reuse no KV cache
+# A follow-up in a calm swarm could reuse no KV cache
 
-**Status:** open (other)
+**Status:** fixed
 
-**How it showed.** In an independent test of the defaults, up to 10 of 112 follow-ups among twelve peers had no cached tokens. With two peers, none of 336 lacked them.
+**Found by** an independent test of the defaults.
 
-**Cause.** Inferred from the routes. The planner takes another peer for one hop, which computes the whole context again, and `cached_tokens` is the least of all hops.
+**How it showed.** Up to 10 of 112 follow-ups among twelve peers had no cached tokens. With two peers, none of 336 lacked them.
 
-**Tried.** No fix yet.
+**Cause.** A session leaves its chain only for a gain that is larger than the error of its prices. A follow-up had no chain yet, so any passing load on a peer outweighed a short context there.
 
-**Test.** `every_follow_up_in_a_calm_swarm_has_cached_tokens` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
+**Fix.** A follow-up's retained replicas count as its chain, if they make a whole one (`client/planner.rs`). It still leaves a peer that is clearly slower or has a long queue.
 
-**Known issue.** Where blocks have many holders, a follow-up now and then moves to another peer, and has no cached tokens.
+**Test.** `every_follow_up_in_a_calm_swarm_has_cached_tokens` in `crates/lab/tests/simulation/reuse.rs`: about 8,600 follow-ups on 40 seeds.
+
+**Cost.** A follow-up may stay on a chain that is priced up to 8% and 0.2 s dearer than the best.

@@ -65,13 +65,3 @@ fn an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away() {
         run.must_not(Breach::Refusals, "an idle swarm refused");
     }
 }
-
-// Known issue: journal/bugs/reuse-a-follow-up-leaves-its-cache.md
-#[test]
-#[should_panic(expected = "a follow-up reused nothing")]
-fn every_follow_up_in_a_calm_swarm_has_cached_tokens() {
-    for history in runs(include_str!("worlds/follow-ups.toml")).map(Run::finish) {
-        let mut follow_ups = history.sessions.iter().filter(|it| it.turn > Some(0) && !it.tokens.is_empty());
-        assert!(follow_ups.all(|it| it.cached > Some(0)), "a follow-up reused nothing");
-    }
-}
