@@ -37,6 +37,8 @@ pub(crate) struct Swarm {
     pub has_stalled: bool,
     /// How many active replicas they are told that they have.
     pub active_replicas: usize,
+    /// The peer that tells clients that all others are down.
+    pub slanderer: Option<usize>,
     pub bytes_sent: u64,
     /// How many messages were sent from one region to another, whether or not a cut swallowed them.
     pub sent_far: u64,
@@ -109,6 +111,7 @@ impl Swarm {
             cut: None,
             has_stalled: false,
             active_replicas: 0,
+            slanderer: None,
             bytes_sent: 0,
             sent_far: 0,
             model: Model::open(&ModelSpec::Hashed(blocks)).unwrap().info().clone(),
@@ -394,7 +397,15 @@ impl Swarm {
         self.cut.is_some_and(|cut| (a == cut) != (b == cut))
     }
 
-    fn send(&mut self, from: usize, to: usize, message: Message) {
+    fn send(&mut self, from: usize, to: usize, mut message: Message) {
+        if let (Message::SyncReply { entries, .. }, Role::Client(_)) = (&mut message, &self.nodes[to].role)
+            && self.slanderer == Some(from)
+        {
+            entries
+                .iter_mut()
+                .filter(|it| it.advert.contact.id != self.id(from))
+                .for_each(|it| it.down_for_ms = Some(0));
+        }
         let [here, there] = [from, to].map(|node| self.nodes[node].region);
         self.sent_far += u64::from(here != there);
         if self.is_cut(here, there) {

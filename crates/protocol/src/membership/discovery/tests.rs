@@ -227,3 +227,14 @@ fn without_gossip_a_tour_reads_every_shard_from_the_dht() {
         assert_eq!(tour(&mut swarm, &peers).0, peers);
     }
 }
+
+// Known issue: journal/bugs/membership-one-liar-falsifies-a-shard-s-listing.md
+#[test]
+#[should_panic(expected = "live peers were not listed")]
+fn one_peer_that_reports_its_shard_down_hides_nobody_from_a_tour() {
+    let (mut swarm, peers) = sharded(true);
+    for peer in peers.repeat(3) {
+        swarm.slanderer = Some(peer);
+        assert!(tour(&mut swarm, &peers).0 == peers, "live peers were not listed");
+    }
+}
