@@ -446,7 +446,7 @@ def judge_routes(v, truth, s, asleep):
         times = s["times"][n["after"] : until]
         for peer, a, b in n["chain"] if times else ():
             runs = truth.by_id[peer]
-            gone = max(p["exited"] or FOREVER for p in runs if p["started"] <= times[-1]) if runs else FOREVER
+            gone = max((p["exited"] or FOREVER for p in runs if p["started"] <= times[-1]), default=FOREVER)
             after = (
                 [t for t in times if t > gone + 1 + truth.late(gone, t)]
                 if gone < times[-1]
