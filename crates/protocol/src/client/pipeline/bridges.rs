@@ -26,6 +26,16 @@ impl Pipeline {
         self.cut_links.show_a_cut(now)
     }
 
+    /// Notes that a route whose peers all answer is left while one cannot hear another. The new links may lie across the same cut, which takes
+    /// seconds to show again.
+    pub(super) fn note_silent_links(&mut self, now: Time) {
+        let is_deaf =
+            |hop: &Replica| hop.bridge.is_some() || hop.span.start > 0 && hop.silent_source.is_some();
+        if !self.state.is_broken() && self.replicas.hops().flatten().any(is_deaf) {
+            self.state.on_link_failed(now);
+        }
+    }
+
     /// Gives a `reader` the time to dial its new `source`, before either is thought to hold the session up.
     pub(super) fn allow_for_dial(&mut self, shared: &Shared, reader: u32, source: u32) {
         let Some((from, to)) = self.replicas.get(source).zip(self.replicas.get(reader)) else { return };

@@ -1,0 +1,15 @@
+# A cut between peers was called `capacity` after a hedge across it
+
+**Status:** fixed
+
+**Found by** a simulated test, once another change had redrawn its histories.
+
+**How it showed.** A session left a hop that its reader could not hear, for another on the same side of the cut. After 4.5 s of waiting it was told `capacity`, and a second later `repairing`.
+
+**Cause.** The reader's silence was forgotten with its old source, before it had lasted long enough for a bridge. With no failure on record, the wait passed for a slow peer's.
+
+**Fix.** Leaving a route that has a silent link counts as that link's failure (`client/pipeline/bridges.rs`).
+
+**Test.** `a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too` in `crates/lab/tests/simulation/notices.rs`, which showed it on its seed 32.
+
+**Cost.** None.
