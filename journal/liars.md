@@ -53,3 +53,7 @@ A member who lies can fill it with sessions of its own, and so chooses when nobo
 | A restarted holder counts for new clients for only 240 s | A holder that loads confirms nothing, and sessions now go on without it after 4 s. This is the one liar's known issue. The user is told before the first token, and `--verify` refuses | `long_reloads.rs` |
 
 Those tests are in `crates/protocol/tests/strangers`.
+
+Both worlds were run again, on three cores of a crowded machine. `crowd:1113`, with timers up to 3.6 s late, broke thousands of promises of time and notice, and none of its 99,519 tokens was wrong. No peer changed sides.
+One session got a token 8 s after its witness's first hop had died, once its route had been repaired, and no other until it had a new witness. Ten routes were judged false. The one that was looked at named a restarted peer 4 s before the audit read its `serving` event.
+`drawn:888` had 12 waits of up to 15 s, and no token under a route with a dead peer.
