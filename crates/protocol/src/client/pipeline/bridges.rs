@@ -28,10 +28,8 @@ impl Pipeline {
 
     /// Notes that a route whose peers all answer is left while one cannot hear another. The new links may lie across the same cut, which takes
     /// seconds to show again.
-    pub(super) fn note_silent_links(&mut self, now: Time) {
-        let is_deaf =
-            |hop: &Replica| hop.bridge.is_some() || hop.span.start > 0 && hop.silent_source.is_some();
-        if !self.state.is_broken() && self.replicas.hops().flatten().any(is_deaf) {
+    pub(super) fn note_silent_links(&mut self, now: Time, progress: &Progress<'_>) {
+        if !self.state.is_broken() && self.state.had_silent_link(progress.waiting_since) {
             self.state.on_link_failed(now);
         }
     }
@@ -71,6 +69,12 @@ impl Pipeline {
             && shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence))
             && reader.overruns_ms(shared, progress.length(), progress.pace_ms).1
                 > self.replicas.longest_quote_ms();
+        // An answer may wait behind a step's rows.
+        let is_doubtful =
+            progress.delivered > 0 && silence > dial(source, reader).max(from_ms(self.forecast.token_ms));
+        if is_doubtful && is_in_route && reader.span.start > 0 {
+            self.state.on_link_silent(now);
+        }
         // The first hop reads the ring's last, whose tokens the client has anyway.
         let (source, link) = (source.id.epoch, Some(link).filter(|_| reader.span.start > 0));
         let reader = self.replicas.get_mut(status.id.epoch).expect("just seen");

@@ -393,7 +393,7 @@ impl Pipeline {
 
     /// Makes the target the route.
     fn switch(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
-        self.note_silent_links(now);
+        self.note_silent_links(now, progress);
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
         self.flow.drop_rows_of_leavers(progress, &self.replicas);

@@ -13,6 +13,8 @@ pub(super) struct RouteState {
     failed_at: Option<Time>,
     /// When a hop was last seen to wait for a bridge.
     cut_at: Option<Time>,
+    /// When a hop last said that it had not heard its source for longer than a sound link explains.
+    silent_at: Option<Time>,
     /// When a route that had broken was last replaced.
     replaced_at: Option<Time>,
 }
@@ -69,6 +71,14 @@ impl RouteState {
         if is_repair {
             (self.state, self.failed_at, self.replaced_at) = (State::Recovering, Some(now), Some(now));
         }
+    }
+
+    pub fn on_link_silent(&mut self, now: Time) {
+        self.silent_at = Some(now);
+    }
+
+    pub fn had_silent_link(&self, since: Time) -> bool {
+        self.silent_at > Some(since)
     }
 
     /// One hop cannot hear the one before. If that lasts, the client carries its rows.
