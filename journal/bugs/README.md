@@ -2,18 +2,22 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 54
+## Open: 56
 
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
+- [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
-- [An answer that stands still loses its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
-- [Follow-ups take the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
+- [`busy` can name blocks that have room](admission-busy-names-blocks-that-have-room.md)
+- [After a loss, a session can find no place on the holders that are left](admission-no-place-on-the-holders-that-are-left.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [A number that its schema forbids is given an exponent that makes it valid](grammar-an-exponent-rescues-an-invalid-number.md)
+- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
+- [A holder of the first or the last block exceeds `--memory`](commands-the-ends-exceed-the-memory-budget.md)
+- [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
+- [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
 - [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -30,10 +34,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [With no relay left, a long cut ends a link for good](net-a-cut-ends-a-link-for-good.md)
-- [A peer that joins at `localhost` tells other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)
+- [A peer that joins from behind its founder's router announces its address at home](net-a-housemate-announces-its-home-address.md)
 - [A member whose port was taken is lost to a friend who was away](net-a-taken-port-hides-a-friend.md)
-- [Delay passes for a thin uplink, and long prompts suffer from a wrong estimate](net-delay-passes-for-a-thin-uplink.md)
+- [A peer on a thin uplink looks dead while it learns that](net-a-thin-peer-looks-dead-while-it-learns.md)
 - [A hole that a cut makes is not always called `no_holder` in time](notices-a-hole-goes-unnamed-in-a-cut.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
@@ -54,12 +57,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A dispute that nobody can decide is replayed until the stall time-out](verifying-a-dispute-has-no-end.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [With unequal holders, no room is kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 451
+## Fixed: 490
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
@@ -69,8 +71,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
+- [An answer that stood still lost its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
+- [An idle swarm refused a long prompt after 28 s of progress](admission-an-idle-swarm-refuses-a-long-prompt.md)
+- [Follow-ups took the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
+- [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
+- [A burst of prompts jammed a downlink, and running answers waited](admission-prompts-jam-a-downlink.md)
+- [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
 - [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
@@ -118,6 +126,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
 - [A stuck peer was borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
+- [A hop escaped blame by missing a poll now and then](client-a-missed-poll-wipes-a-hop-s-blame.md)
 - [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)
 - [One peer's NaN could end a session while its blocks' other holder was away](client-a-nan-while-a-holder-is-away.md)
 - [A peer that answered pings and no specs could hang a verified session](client-a-peer-that-answers-only-pings-hangs-a-verified-session.md)
@@ -132,11 +141,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows that a cut had lost were not sent again while all answers were stale](client-lost-rows-behind-stale-answers.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
+- [Repairs went from one delayed peer to the next](client-repairs-go-from-one-late-peer-to-the-next.md)
+- [Clients' own replays flooded a peer's downlink](client-replays-flood-a-downlink.md)
 - [The Python client returned something other than what was asked](client-requests-not-obeyed.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
 - [A key for a gateway on this machine went to a proxy, in the clear](clients-send-keys-to-a-proxy.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
 - [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
+- [`relay chat` cut what was pasted during an answer](commands-chat-cuts-a-paste.md)
 - [`relay chat` dropped typed lines, and one stray byte ended it](commands-chat-drops-typed-lines.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [Closing a peer's terminal was a crash](commands-closed-terminal-is-a-crash.md)
@@ -165,6 +177,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A power cut or a full disk emptied the files of remembered peers](commands-remembered-peers-are-lost.md)
 - [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
+- [A client that was short of CPU kept no copies behind thin links](copies-a-late-client-keeps-none.md)
+- [A standby that was refused as a hop lost its rows](copies-a-refused-standby-loses-its-rows.md)
+- [A repair passed over a copy that had filled since its last status](copies-a-repair-passes-over-a-filling-copy.md)
+- [A hop that only a few others held whole had no tap](copies-no-tap-where-three-hold-a-hop.md)
+- [Peers that had slowed down won the draw for copies](copies-slowed-peers-win-the-draw.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
 - [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
 - [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
@@ -177,10 +194,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
+- [With drafts, repeated confirmations crowded out the awaited one](drafts-polls-crowd-out-a-confirmation.md)
+- [Drafts took the CPU that standbys needed](drafts-take-the-cpu-of-standbys.md)
 - [`relay export` wrote into a folder that held another model](export-writes-beside-another-model.md)
 - [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
 - [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
@@ -202,11 +222,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A caller was refused for a batch that had just been killed](gateway-a-caller-is-refused-for-a-killed-batch.md)
+- [A short chat could not pass another key's large request](gateway-a-chat-counts-as-a-large-request.md)
 - [Behind nginx a cut or failed answer raised no error](gateway-a-cut-answer-is-whole-behind-nginx.md)
 - [A gateway that stopped within 10 s of a leap of the date lost the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [A response that was stored while the date was far behind was removed after the next restart](gateway-a-leap-of-the-date-is-forgotten.md)
 - [One line that was too long stopped a whole batch](gateway-a-refusal-is-lost-in-a-reset.md)
 - [A container's shifted clock could prove a false age, and a stored response was lost](gateway-a-shifted-clock-proves-an-age.md)
+- [An unstreamed answer was silent all through a stall](gateway-a-stalled-answer-is-silent.md)
 - [Agents hung up while a long prompt was read](gateway-agents-hung-up-on-comments.md)
 - [What agents send was refused, or cost their KV cache](gateway-agents-requests-refused.md)
 - [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
@@ -221,11 +244,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
 - [Ollama's follow-ups lost their history, and a stray `name` chose the swarm](gateway-ollama-context-and-a-stray-name.md)
+- [Ollama's `context` dropped a system message, and kept a stop string](gateway-ollama-s-context-drops-a-system-message.md)
 - [On a gateway without keys, one caller could keep all others from storing responses](gateway-one-caller-fills-the-store.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
 - [A tool was called after `tool_removal`](gateway-removed-tool-is-called.md)
+- [`/v1/responses` refused a tool's picture that came as the user's](gateway-responses-refuse-a-tool-s-picture.md)
 - [With SentencePiece, an echo and `/detokenize` added a space](gateway-sentencepiece-added-a-space.md)
+- [A request for several choices was refused after 56 s](gateway-several-choices-are-refused-late.md)
 - [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
 - [Slow embeddings were silent for over a minute](gateway-slow-embeddings-are-silent.md)
 - [Three parts of a request changed or vanished with no word](gateway-small-changes-on-the-way-in.md)
@@ -236,6 +262,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
+- [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
+- [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
+- [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)
+- [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [A number with a bound lost its exponent](grammar-bounded-number-loses-its-exponent.md)
 - [Under `tool_choice: "none"`, a call came back as the answer's text](grammar-call-as-text-under-tool-choice-none.md)
@@ -247,9 +277,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [After a prefill, JSON began again](grammar-json-begins-again-after-a-prefill.md)
 - [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
 - [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
+- [An integer could not be `-0.0`](grammar-negative-zero.md)
 - [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
 - [One keyword left a tool with no schema at all](grammar-one-keyword-drops-the-whole-schema.md)
 - [A call in Python's syntax came back as text](grammar-pythonic-call-comes-back-as-text.md)
+- [Markup that a model only quoted was read as markup](grammar-quoted-markup-is-obeyed.md)
 - [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
 - [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
@@ -358,12 +390,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
+- [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
+- [A peer that joined at `localhost` told other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A false relay that never answered could keep a peer from dialing a node for good](net-a-stalling-relay-holds-a-dial.md)
 - [A stranger who made 64 MiB wait for a node had everybody's messages to it dropped](net-a-stranger-fills-a-node-s-queue.md)
@@ -372,6 +406,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`--announce NAME:PORT` took the name's IPv6 address for a peer that listens on IPv4](net-announced-name-of-the-other-ip-version.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Two friends behind routers could be left without a link, and so lose each other with their founder](net-crossed-hole-punches.md)
+- [Delay passed for a thin uplink](net-delay-passes-for-a-thin-uplink.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
 - [A peer that had once had a near relay kept changing far ones](net-far-guest-that-was-near.md)
@@ -385,6 +420,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Strangers at many addresses could still have everybody's messages to a node dropped](net-many-strangers-fill-a-queue.md)
 - [Nodes that joined by `HOST:PORT` never found a founder who came back with a new identity](net-named-address-is-resolved-once.md)
 - [After a one-way cut, a relayed peer stayed out for another minute](net-one-way-cut-blocks-the-listening-port.md)
+- [Of links that were bridged together, only the first was remembered as cut](net-only-the-first-cut-link-is-remembered.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
@@ -420,6 +456,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
 - [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
+- [A peer's downlink let a whole herd in](peer-a-downlink-lets-a-whole-herd-in.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
@@ -428,6 +465,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An earlier answer that mentioned `</think>` lost all text before it](prompts-a-mentioned-tag-cut-an-answer.md)
 - [gpt-oss was shown what it had told the user as its private thoughts](prompts-a-preamble-became-thoughts.md)
 - [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
+- [A file forged turns once the model had quoted it](prompts-a-quoted-file-forges-turns.md)
 - [A file that an agent read could forge turns of the chat](prompts-a-result-could-forge-turns.md)
 - [A template that was saved on Windows put carriage returns into every prompt](prompts-carriage-returns-from-a-template.md)
 - [A template's expressions gave other text than in Python](prompts-expressions-differed-from-pythons.md)
@@ -435,7 +473,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A tool's result was shown as another call's](prompts-results-reached-the-wrong-call.md)
 - [Templates refused agents' ordinary histories and tools](prompts-templates-refused-ordinary-histories.md)
 - [A chat without tools took a template's branch for tools](prompts-tools-were-not-none-without-tools.md)
+- [The Python client returned a chat that its KV cache had cut](python-a-cut-chat-passes-for-whole.md)
 - [`score_endings` scored only the last token after an empty prompt](python-endings-after-no-token.md)
+- [The Python client dropped a chat's tool calls](python-generate-drops-calls.md)
 - [The Python client sent one model's token ids to another](python-ids-go-to-another-model.md)
 - [The Python client did not warn of blocks that became unverified after 45 s](python-late-unverified-blocks.md)
 - [The Python client joined a model's thoughts to its answer](python-thoughts-in-an-answer.md)
@@ -491,6 +531,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
+- [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)

@@ -3,7 +3,7 @@
 import { stream } from "./api.js";
 import { $, html, write } from "./draw.js";
 import * as history from "./history.js";
-import { Run } from "./session.js";
+import { Run, session } from "./session.js";
 import { AnswerTurn, NOTES, editedIn, isLeftOut, questionTurn } from "./turn.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
@@ -27,15 +27,21 @@ addEventListener("pagehide", () => {
   sessionStorage.removeItem("draft");
   if (form.prompt.value) sessionStorage.setItem("draft", form.prompt.value);
 });
+form.prompt.onkeydown = (event) => {
+  // A phone's keyboard has no other way to start a new line.
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(hover: none)").matches) return;
+  event.preventDefault();
+  if (!running) form.requestSubmit();
+};
 
-/** Makes the prompt box work. `Run` says what `page` is. */
-export function offerChat(picture, callbacks) {
+/** Makes the prompt box work. `Run` says what `page` is. A question that `isAsked` already belongs to no earlier conversation. */
+export function offerChat(picture, callbacks, isAsked) {
   [model, page] = [picture.model, callbacks];
   document.body.classList.toggle("chats", model.chats);
   $("#sabotage").hidden = !page.kill;
   if (model.chats) {
     write($("#try h2"), "Chat");
-    chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
+    if (!isAsked) chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
     if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
@@ -67,12 +73,6 @@ export function offerChat(picture, callbacks) {
     ask(form.prompt.value, model.chats ? chat.messages.length : 0);
     if (model.chats) form.prompt.value = "";
   };
-  form.prompt.onkeydown = (event) => {
-    // A phone's keyboard has no other way to start a new line.
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(hover: none)").matches) return;
-    event.preventDefault();
-    if (!running) form.requestSubmit();
-  };
   history.watch((theirs) => {
     const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;
     if (theirs?.follows && theirs.follows === chat.id && !hasOwnWork) open(theirs);
@@ -99,6 +99,8 @@ function open(next) {
   chat = next;
   sessionStorage.setItem("chat", chat.id);
   for (const part of ["#talk", "#story", "#progress", "#unsaved"]) $(part).replaceChildren();
+  Object.assign(session, { state: "idle", chain: [] });
+  page.redraw();
   chat.messages.forEach((_, index) => show(index).finish?.(() => regenerate(index)));
   showControls();
 }

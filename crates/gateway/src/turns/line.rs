@@ -24,6 +24,8 @@ const FAR_LONGER: usize = 32;
 const FAR_SMALLER: usize = 4;
 /// Whoever has just been answered is likely to ask again, so spare work holds back for this much longer.
 const COURTESY: Duration = Duration::from_secs(10);
+/// A refusal may be this old when it is told, since the session first tries the other holders.
+const REFUSAL_DELAY: Duration = Duration::from_secs(6);
 
 /// What a session is told.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +53,8 @@ pub struct Size {
     pub prompt_tokens: usize,
     /// With those of its longest answer.
     pub positions: usize,
+    /// Its limit is only a cap, and mostly the whole context.
+    pub is_cut_to_fit: bool,
 }
 
 /// A user's name, and whether these are its spare sessions.
@@ -72,6 +76,8 @@ pub struct Line {
     tickets: u64,
     /// When a session that is not spare last ended.
     last_served: Option<Instant>,
+    /// When a spare one that had had its turn did.
+    last_spare: Option<Instant>,
 }
 
 struct Party {
@@ -133,6 +139,9 @@ impl Line {
     /// A session has come to `stage`, or has ended.
     pub fn advance(&mut self, ticket: &Ticket, stage: Option<Stage>) {
         let party = self.parties.get_mut(&ticket.party).expect("a party stays while it has a session");
+        if stage.is_none() && party.is_spare && !party.at(Stage::Waiting).contains_key(&ticket.number) {
+            self.last_spare = Some(Instant::now());
+        }
         let tokens = party.put(ticket.number, stage);
         if stage == Some(Stage::Running) {
             self.throughput.on_read(tokens);
@@ -153,8 +162,11 @@ impl Line {
             true => other.open() > 0,
             false => !std::ptr::eq(own, other) && other.open() - other.at(Stage::Owed).len() >= own.open(),
         };
+        let spare_just_had_some = self.last_spare.is_some_and(|at| at.elapsed() < REFUSAL_DELAY);
         let is_owed = !own.is_spare
-            && (own.at(Stage::Owed).contains_key(&ticket.number) || self.parties.values().any(has_too_much));
+            && (spare_just_had_some
+                || own.at(Stage::Owed).contains_key(&ticket.number)
+                || self.parties.values().any(has_too_much));
         if is_owed {
             // The youngest have the least to lose.
             let signals = self.those(true).flat_map(|party| &party.signals);
@@ -215,9 +227,11 @@ impl Line {
 
     fn has_room_for(&self, party: &Party) -> bool {
         let next = party.at(Stage::Waiting).values().next().copied().unwrap_or_default();
-        let may_pass = |owed: &Size| {
-            !party.is_spare && party.open() == 0 && next.positions <= owed.positions / FAR_SMALLER
+        let is_far_smaller = |owed: &Size| {
+            next.positions <= owed.positions / FAR_SMALLER
+                || next.is_cut_to_fit && next.prompt_tokens <= owed.prompt_tokens / FAR_SMALLER
         };
+        let may_pass = |owed: &Size| !party.is_spare && party.open() == 0 && is_far_smaller(owed);
         let goes_before = |other: &Party| {
             !other.at(Stage::Owed).values().all(may_pass)
                 && (party.is_spare || other.at(Stage::Running).len() <= party.open())
@@ -271,7 +285,7 @@ mod tests {
     type Place = (Ticket, watch::Receiver<Signal>);
 
     fn size(tokens: usize) -> Size {
-        Size { prompt_tokens: tokens, positions: tokens }
+        Size { prompt_tokens: tokens, positions: tokens, is_cut_to_fit: false }
     }
 
     fn shared() -> Line {
@@ -337,6 +351,19 @@ mod tests {
     }
 
     #[test]
+    fn a_chat_passes_only_a_chat_whose_prompt_is_far_longer() {
+        let chat = |prompt_tokens| Size { prompt_tokens, positions: 16_000, is_cut_to_fit: true };
+        for (owed, expected) in [(20, Wait), (2000, Go)] {
+            let mut line = shared();
+            let alice = join(&mut line, &Account::new("alice"), false, 2);
+            run(&mut line, &alice);
+            let (bob, _signal) = line.join(&Account::new("bob"), false, chat(owed));
+            assert!(line.claim_room(&bob));
+            assert_eq!(signals(&[line.join(&Account::new("carol"), false, chat(150))]), [expected]);
+        }
+    }
+
+    #[test]
     fn a_sole_user_never_waits() {
         assert_eq!(signals(&join(&mut Line::default(), &Account::new("anyone"), false, 100)), [Go; 100]);
     }
@@ -354,6 +381,18 @@ mod tests {
         assert!(line.claim_room(&bob) && started(&later) == 0);
         line.advance(&bob, Some(Stage::Running));
         assert_eq!(started(&later), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_that_was_refused_for_a_batch_that_has_just_gone_asks_again() {
+        let (mut line, account) = (shared(), Account::new("alice"));
+        let spare = join(&mut line, &account, true, 2);
+        run(&mut line, &spare);
+        let callers = join(&mut line, &account, false, 2);
+        spare.iter().for_each(|place| line.advance(&place.0, None));
+        assert!(line.claim_room(&callers[0].0));
+        tokio::time::advance(REFUSAL_DELAY).await;
+        assert!(!line.claim_room(&callers[1].0));
     }
 
     #[test]

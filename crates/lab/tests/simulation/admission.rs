@@ -18,8 +18,23 @@ fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
 
 #[test]
 fn so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun() {
-    for run in runs(include_str!("worlds/slow-prefill.toml")) {
+    // It shares the peer that has slowed, or that peer all but stands still.
+    let world = include_str!("worlds/slow-prefill.toml");
+    let shared = world
+        .replace("[5, 5]", "[5000, 5000]")
+        .replace("at_s = 0.5", "at_s = 20.5")
+        .replace("{ at_s = 0,", "{ at_s = 0, do = 'surge', sessions = 2, for_s = 0 }, { at_s = 20,");
+    for run in runs(&shared).chain(runs(&world.replace("factor = 10", "factor = 100"))) {
         run.must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
+    }
+}
+
+#[test]
+fn a_lone_prompt_that_advances_steadily_on_a_peer_that_has_slowed_is_seen_through() {
+    // Its own work now takes 58 s.
+    let world = include_str!("worlds/slow-prefill.toml");
+    for run in runs(&world.replace("refused_max = 1", "refused_max = 0, first_token_s = 62")) {
+        assert_eq!(run.breaches(), []);
     }
 }
 
@@ -202,8 +217,17 @@ fn the_holders_that_are_left_have_room_for_each_whole_session() {
 fn so_they_have_where_sessions_came_all_at_once_or_differ_in_length() {
     let world = include_str!("worlds/scraps.toml").replace("up_mbit = 20", "up_mbit = 1000");
     let world = world.replace("measure_s = 260", "measure_s = 140");
-    let burst = world.replace("for_s = 100", "for_s = 5").replace("down_mbit = 100", "down_mbit = 1000");
-    nobody_starves(&burst, 2);
+    nobody_starves(&world.replace("for_s = 100", "for_s = 5"), 2);
     let world = world.replace("2000, sigma = 0, max = 2000", "1500, sigma = 0.5, max = 3000");
     nobody_starves(&world.replace("sessions = 35", "sessions = 45"), 3);
+}
+
+#[test]
+fn a_burst_of_prompts_leaves_running_answers_their_share_of_a_downlink() {
+    let world = include_str!("worlds/scraps.toml")
+        .replace("up_mbit = 20", "up_mbit = 1000")
+        .replace("for_s = 100", "for_s = 5")
+        .replace("at_s = 125", "at_s = 59")
+        .replace("measure_s = 260", "measure_s = 60");
+    nobody_starves(&world, 20);
 }

@@ -9,6 +9,7 @@ mod drafts;
 mod formats;
 mod lark;
 mod listed;
+mod mantissa;
 mod matchers;
 mod numbers;
 mod objects;
@@ -22,7 +23,8 @@ mod tests;
 mod turn;
 
 pub use self::lark::GrammarError;
-use self::lark::error;
+use self::lark::{Markup, error};
+pub use self::mantissa::ForbiddenNumber;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};
@@ -58,6 +60,8 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
+    /// The number that is being written, as it was when the model was first kept from ending it.
+    thwarted: Option<String>,
 }
 
 /// What all answers to one request share.
@@ -136,7 +140,7 @@ impl Compilation<'_> {
         }
         let matcher = self.tenant.new_handle();
         let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thwarted: None }
             .after(&format.begun_json)
     }
 
@@ -154,12 +158,18 @@ impl Compilation<'_> {
             && !self.compiler.model.info().end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
         let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
-        let mut lark = turn::rules(chat, format, &ending)? + PUNCTUATION + &json.unwrap_or_default();
-        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
+        let markers = self.compiler.model.markers();
+        let mut lark =
+            turn::rules(chat, format, &ending, Markup(markers))? + PUNCTUATION + &json.unwrap_or_default();
+        let tags = format
+            .calls
+            .as_ref()
+            .and_then(|calls| calls.tags.as_ref())
+            .map(|tags| Markup(markers).tags(tags));
         for (index, tool) in tools.iter().enumerate() {
             let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
             lark += &self
-                .rules(&name, schema, tool.strict, tags)
+                .rules(&name, schema, tool.strict, tags.as_ref())
                 .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
         }
         // Several schemas may define the same terminal.
@@ -257,7 +267,13 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
+        Grammar {
+            compiled: self.compiled.clone(),
+            matcher,
+            tokens: self.tokens.clone(),
+            begun: self.begun,
+            thwarted: self.thwarted.clone(),
+        }
     }
 }
 

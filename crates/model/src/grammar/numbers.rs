@@ -116,7 +116,9 @@ fn within(bounds: &Bounds) -> Terminal {
         };
         ways.extend((!sizes.is_empty()).then(|| Terminal::Regex(format!("{sign}{}", either(sizes)))));
     }
-    ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if is_whole(bounds) { "" } else { "-?" })));
+    // A sign that could lead only to zero would turn a forbidden -5 into that.
+    let has_sign = !is_whole(bounds) || lower.as_ref().is_none_or(|lower| lower.limit.sign < 0);
+    ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if has_sign { "-?" } else { "" })));
     Terminal::AnyOf(ways)
 }
 

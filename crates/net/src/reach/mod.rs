@@ -32,7 +32,7 @@ pub use relayed_peer::RelayedPeer;
 use relayed_peer::{Due, Reservation};
 use rustc_hash::FxHashMap;
 
-use crate::address::{circuit, dialable, multiaddr, peer_id};
+use crate::address::{circuit, dialable, multiaddr, peer_id, through};
 use crate::behaviour::Behaviour;
 use crate::circuit::{self, Reply};
 use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
@@ -73,6 +73,10 @@ pub struct Reach {
     pub lacks_port: bool,
     /// Those of the nodes that it joined by which are on its own machine, and so may be relayed peers.
     neighbours: Vec<Contact>,
+    /// Whether it was a relayed peer with no relay at the last heartbeat.
+    was_alone: bool,
+    /// Where other machines dial those neighbours that they can.
+    outside: FxHashMap<NodeId, SocketAddr>,
 }
 
 struct Relay {
@@ -111,8 +115,19 @@ impl Reach {
         let is_near = |at: SocketAddr| at.ip().is_loopback();
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
-        let (relays, circuits, links, timed_out) = Default::default();
-        Reach { reachability, key, relays, circuits, links, timed_out, lacks_port: false, neighbours }
+        let (relays, circuits, links, timed_out, outside) = Default::default();
+        Reach {
+            reachability,
+            key,
+            relays,
+            circuits,
+            links,
+            timed_out,
+            lacks_port: false,
+            neighbours,
+            was_alone: false,
+            outside,
+        }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -136,6 +151,13 @@ impl Reach {
         };
     }
 
+    /// `node` has said that it is dialed `at` an address beyond loopback.
+    pub fn on_listens_outside(&mut self, node: NodeId, at: SocketAddr) {
+        if self.neighbours.iter().any(|neighbour| neighbour.id == node) {
+            self.outside.insert(node, at);
+        }
+    }
+
     pub fn is_client(&self) -> bool {
         matches!(self.reachability, Reachability::Client { .. })
     }
@@ -151,6 +173,8 @@ impl Reach {
 
     /// Dials `relayed_peer` through `relay`, unless that is under way.
     pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: Contact) {
+        // Not every router lets a machine call its own outside address.
+        let relay = self.neighbours.iter().find(|it| it.id == relay.id).cloned().unwrap_or(relay);
         self.open_port(swarm, relay.clone());
         let Some(connection) = self.connect(swarm, relay) else { return };
         let relay = self.relays.get_mut(&connection).expect("just connected");
@@ -200,10 +224,20 @@ impl Reach {
         }
     }
 
+    fn lacks_relay(&self) -> bool {
+        matches!(&self.reachability, Reachability::RelayedPeer(it) if it.lacks_relay(Instant::now()))
+    }
+
     /// `remote` is `None` for a circuit.
-    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, remote: Option<SocketAddr>) {
+    pub fn on_connected(
+        &mut self,
+        node: NodeId,
+        connection: ConnectionId,
+        remote: Option<SocketAddr>,
+        is_hole: bool,
+    ) {
         let has_circuit = self.circuits.values().any(|dialed| dialed.relayed_peer == node && dialed.is_open);
-        if let Some(socket) = remote.filter(|_| has_circuit) {
+        if let Some(socket) = remote.filter(|_| has_circuit || is_hole && self.lacks_relay()) {
             self.links.add(connection, JoinAddress::new(node, socket).0);
         }
         self.links.on_reached(node);
@@ -307,6 +341,7 @@ impl Reach {
             self.dial_detours(swarm, relayed_peer, relay);
         }
         self.request_reservation(swarm);
+        self.keep_holes(swarm, wire);
         let Reachability::RelayedPeer(relayed_peer) = &mut self.reachability else { return };
         let due = relayed_peer.poll(Instant::now(), *swarm.local_peer_id(), self.key);
         let Some(Reservation { relay, connection, .. }) = &relayed_peer.reservation else {
@@ -329,6 +364,18 @@ impl Reach {
         // Holes can be punched only while the router keeps a place for the listening port.
         if let Some(connection) = spare.and_then(|relay| self.connect(swarm, relay)) {
             wire.keep_connection(connection);
+        }
+    }
+
+    /// Without a relay no hole can be agreed on, so the open ones do not time out, and the closed ones are dialed again.
+    fn keep_holes(&mut self, swarm: &mut Swarm<Behaviour>, wire: &Wire) {
+        let punching = &mut swarm.behaviour_mut().circuits.inner.punching;
+        let is_alone = self.relayed_peer().is_some_and(|it| it.reservation.is_none());
+        if std::mem::replace(&mut self.was_alone, is_alone) || is_alone {
+            punching.open_holes().for_each(|hole| wire.set_irreplaceable(hole, is_alone));
+        }
+        if self.lacks_relay() {
+            punching.reopen_holes();
         }
     }
 
@@ -415,7 +462,11 @@ impl Reach {
         let best = usable.min_by_key(|(_, it)| (relayed_peer.has_failed(it.contact.id), it.usable_from));
         if let Some((&connection, Relay { contact, .. })) = best {
             swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(contact.id), connection);
-            relayed_peer.reservation = Some(Reservation::new(contact.clone(), connection, asked));
+            let reservation = Reservation::new(contact.clone(), connection, asked);
+            let reservation = relayed_peer.reservation.insert(reservation);
+            if let Some(&at) = self.outside.get(&contact.id) {
+                reservation.address = through(&JoinAddress::new(contact.id, at).0);
+            }
         }
     }
 }

@@ -73,7 +73,7 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
+    /// Use at most this much memory, such as 4GB, besides a tokenizer, and as much of a GPU's [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Send at most this many Mbit/s, and receive at most as many
@@ -360,6 +360,7 @@ impl Args {
             listen: place.socket(&node.join, memory, output).await,
             announce: place.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             likely_addresses: memory.socket().into_iter().collect(),
+            follows_swarm: place.listen.is_none() && place.announce.is_none(),
             guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding)?,

@@ -1,4 +1,4 @@
-"""Running answers that are known to starve. Each test states the promise, and is expected to fail."""
+"""New requests are refused before running answers starve."""
 
 import signal
 import threading
@@ -6,7 +6,6 @@ import time
 from contextlib import suppress
 from http.client import IncompleteRead
 
-import pytest
 from harness import until
 
 
@@ -45,7 +44,6 @@ def expect_no_wait_for_room(answers, length):
                 raise Starved
 
 
-@pytest.mark.xfail(strict=True, raises=Starved, reason="journal/bugs/admission-follow-ups-take-the-room-for-repairs.md")
 def test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three(swarm):
     peers = [swarm.serve("0..8", "--cache-positions 8192 --step-ms 12") for _ in range(3)]
     gateway, prompts = swarm.gateway("--draft none"), [[number] * 1000 for number in range(18)]
@@ -56,7 +54,6 @@ def test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three(swarm):
     expect_no_wait_for_room(running, 300)
 
 
-@pytest.mark.xfail(strict=True, raises=Starved, reason="journal/bugs/admission-an-answer-that-stands-still-loses-its-room.md")
 def test_an_answer_whose_gateway_was_paused_does_not_wait_for_a_newer_one(swarm):
     swarm.serve("0..8", "--cache-positions 2048 --step-ms 2")
     first, second = swarm.gateway("--draft none"), swarm.gateway("--draft none")
