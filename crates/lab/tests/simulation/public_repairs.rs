@@ -40,9 +40,7 @@ fn longest_pause_ms(story: Story) -> i64 {
     sessions.iter().filter(|it| it.tokens.len() > 1).map(|it| pause_ms(&it.tokens)).max().unwrap()
 }
 
-// Known issue: journal/bugs/verifying-one-loss-restarts-both-chains.md
 #[test]
-#[should_panic(expected = "both chains have started again")]
 fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     for nth in 0..3 {
         let mut story = dear_to_replay(&[FRONT, FRONT, FRONT, BACK, BACK, BACK]);

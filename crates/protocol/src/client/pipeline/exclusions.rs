@@ -11,6 +11,8 @@ pub(in crate::client) struct Exclusions {
     pub peers: FxHashSet<NodeId>,
     /// Blocks in which one peer alone may be given a new replica, or none may.
     pub reserved: Vec<(Option<NodeId>, Span)>,
+    /// These stand by for another pipeline, which would lose them for good if this one took them into its route. Only a repair is worth that.
+    pub spares: Vec<NodeId>,
 }
 
 impl Exclusions {

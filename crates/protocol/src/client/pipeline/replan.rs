@@ -169,7 +169,6 @@ impl Search<'_> {
         let Search { now, shared, progress, context, situation } = *self;
         let mut choices = Choices::new(now, shared, progress, context);
         let route = choices.path_of(&context.replicas.route).filter(|_| situation.stage.has_route());
-        let target = choices.path_of(&context.replicas.target);
         let route_ms = route.as_ref().map_or(f32::INFINITY, |route| choices.planner().token_ms(route));
         let signs = self.signs(route_ms, route.as_ref().is_none_or(|route| choices.is_troubled(route)));
         let Some(is_urgent) = urgency(situation, signs) else {
@@ -180,6 +179,11 @@ impl Search<'_> {
                 if is_urgent && situation.stage != Stage::Newcomer { Role::Active } else { Role::Standby };
             choices.add_holders(context.blocks, role, is_urgent);
         }
+        if !signs.is_troubled {
+            choices.leave_out_spares();
+        }
+        let route = route.and(choices.path_of(&context.replicas.route));
+        let target = choices.path_of(&context.replicas.target);
         let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
         let mut best = match is_urgent {
             true if progress.delivered == 0 => planner.chain(Urgency::Start, current),

@@ -52,11 +52,6 @@ impl Recruit {
         from: NodeId,
         message: &Message,
     ) {
-        if !matches!(message, Message::Refused { .. })
-            && self.side.checked_replicas(&self.sole).any(|peer| peer == from)
-        {
-            self.side.peers.insert(from);
-        }
         let progress = in_background(now, shared, progress);
         self.side.pipeline.on_message(now, shared, &progress, from, message);
     }
@@ -128,9 +123,11 @@ impl Verifier {
         let peers = self.barred_beside(self.recruit()?.partner);
         let Recruit { side, sole, .. } = self.recruit_mut()?;
         let reserved = sole.iter().map(|(peer, span)| (Some(peer), span)).collect();
-        side.pipeline.excluded = Exclusions { peers, reserved };
+        side.pipeline.excluded = Exclusions { peers, reserved, ..Exclusions::default() };
         let progress = in_background(now, shared, progress);
-        side.pipeline.dispute.is_none().then(|| side.pipeline.advance(now, shared, &progress))
+        let wake = side.pipeline.dispute.is_none().then(|| side.pipeline.advance(now, shared, &progress));
+        side.claim_route(sole);
+        wake
     }
 
     pub(super) fn dismiss_recruit(&mut self, now: Time, shared: &mut Shared) {
@@ -188,7 +185,7 @@ impl Verifier {
     /// The peers that cannot vouch for the side `partner`.
     fn barred_beside(&self, partner: usize) -> FxHashSet<NodeId> {
         let sole = self.sole.iter().map(|(peer, _)| peer);
-        self.sides[partner].all_peers().chain(sole).chain(self.liars.keys().copied()).collect()
+        self.sides[partner].checked_peers(&self.sole).chain(sole).chain(self.liars.keys().copied()).collect()
     }
 }
 

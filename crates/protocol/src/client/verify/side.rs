@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::client::pipeline::{Dispute, Pipeline};
 use crate::client::progress::Progress;
-use crate::client::replica::Replica;
+use crate::client::replica::{Purpose, Replica};
 use crate::client::sole_holders::SoleHolders;
 use crate::{NodeId, Span};
 
@@ -15,7 +15,8 @@ pub(in crate::client) type ByBoundary<T> = SmallVec<[T; 1]>;
 
 pub(super) struct Side {
     pub pipeline: Pipeline,
-    /// In a verified session, the peers that may have left a trace in the pipeline, or that were set aside for it.
+    /// In a verified session, the peers that have been in its route, or that were set aside for it. [No other](crate::client::provenance) has
+    /// left a trace in its outputs, so one spare peer may stand by for both sides until either calls on it.
     pub peers: FxHashSet<NodeId>,
     /// It was started after tokens had been delivered, and has yet to reproduce them.
     pub is_on_trial: bool,
@@ -52,14 +53,24 @@ impl Side {
         self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
     }
 
-    /// The same, but for those that have only served blocks with which they are trusted.
+    /// The peers that no other side may use.
     pub fn checked_peers(&self, sole: &SoleHolders) -> impl Iterator<Item = NodeId> {
         self.peers.iter().copied().chain(self.checked_replicas(sole))
     }
 
-    /// The peers of its replicas that another side must confirm.
+    /// The peers of its route and its target that another side must confirm.
     pub fn checked_replicas(&self, sole: &SoleHolders) -> impl Iterator<Item = NodeId> {
-        self.pipeline.replicas().filter(|it| !sole.trusts(it.peer(), it.span)).map(Replica::peer)
+        self.pipeline.replicas().filter(|it| it.is_active() && !sole.trusts(it.peer(), it.span)).map(Replica::peer)
+    }
+
+    /// Makes the peers of its route its own, but for those that are trusted with their blocks.
+    pub fn claim_route(&mut self, sole: &SoleHolders) {
+        let checked = self.pipeline.route().iter().filter(|hop| !sole.trusts(hop.peer, hop.span));
+        self.peers.extend(checked.map(|hop| hop.peer));
+    }
+
+    pub fn standby_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.pipeline.replicas().filter(|it| it.purpose == Purpose::Standby).map(Replica::peer)
     }
 
     /// The peers that could have made the rows at `boundary` clash: all that have fed it, and those that read there and said so.
