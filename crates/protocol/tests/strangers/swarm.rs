@@ -25,6 +25,8 @@ pub struct Swarm {
     pub background_sampling: Duration,
     /// What every lookup finds. With None, no lookup ends.
     pub dht: Option<Vec<std::sync::Arc<Advert>>>,
+    /// A test that runs for longer than this is stuck.
+    pub patience: Duration,
     picked: VecDeque<(Time, Computed)>,
     /// The client's own, which picks tokens.
     worker: Worker,
@@ -65,6 +67,7 @@ impl Swarm {
             sampling: Duration::ZERO,
             background_sampling: Duration::ZERO,
             dht: None,
+            patience: Duration::from_secs(90),
             picked: VecDeque::new(),
             worker: Worker::new(MODEL.clone()),
             network: VecDeque::new(),
@@ -114,7 +117,7 @@ impl Swarm {
 
     /// The next thing that happens.
     pub fn next(&mut self) -> Seen {
-        assert!(self.now - Time::ZERO < Duration::from_secs(90), "the session is stuck");
+        assert!(self.now - Time::ZERO < self.patience, "the session is stuck");
         while let Some(output) = self.client.poll_output() {
             match output {
                 Output::Send { to, message, .. } => self.post(CLIENT, vec![(to, message)]),

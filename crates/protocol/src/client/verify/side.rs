@@ -63,10 +63,15 @@ impl Side {
         self.pipeline.replicas().filter(|it| it.is_active() && !sole.trusts(it.peer(), it.span)).map(Replica::peer)
     }
 
-    /// Makes the peers of its route its own, but for those that are trusted with their blocks.
-    pub fn claim_route(&mut self, sole: &SoleHolders) {
+    /// The same for its route alone.
+    pub fn checked_hops(&self, sole: &SoleHolders) -> SmallVec<[NodeId; 8]> {
         let checked = self.pipeline.route().iter().filter(|hop| !sole.trusts(hop.peer, hop.span));
-        self.peers.extend(checked.map(|hop| hop.peer));
+        checked.map(|hop| hop.peer).collect()
+    }
+
+    /// Makes those peers its own.
+    pub fn claim_route(&mut self, sole: &SoleHolders) {
+        self.peers.extend(self.checked_hops(sole));
     }
 
     pub fn standby_peers(&self) -> impl Iterator<Item = NodeId> {
