@@ -51,15 +51,17 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     }
 }
 
-// Known issue: journal/bugs/verifying-a-sole-holder-hands-nothing-over.md
 #[test]
-#[should_panic(expected = "nothing was handed over")]
 fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
-    let mut story = dear_to_replay(&[FRONT, FRONT, BACK]);
+    // One heir needs a minute to catch up with both chains, and a crash gives it no further time.
+for (pins, after_s, fault) in [(&[FRONT, FRONT, BACK][..], 40.0, Fault::Leave), (&[FRONT, FRONT, BACK], 70.0, Fault::Crash), (&[FRONT, BACK], 40.0, Fault::Crash)] {
+    let mut story = dear_to_replay(pins);
     (0..3).for_each(|_| story.add_peer(BACK));
-    story.simulation.run_for(40.0);
-    story.strike_server_of(4, Fault::Leave);
-    assert!(longest_pause_ms(story) < 10_000, "nothing was handed over");
+    story.simulation.run_for(after_s);
+    story.strike_server_of(4, fault);
+    let pause_ms = longest_pause_ms(story);
+    assert!(pause_ms < 10_000, "nothing was handed over: {pause_ms} ms after {fault:?} among {pins:?}");
+    }
 }
 
 // Known issue: journal/bugs/verifying-no-room-for-the-second-chain.md

@@ -3,9 +3,19 @@
 use crate::routing::holes;
 use crate::{NodeId, Span};
 
-/// In the order of the blocks. Adjacent blocks of one peer are one span.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct SoleHolders(Vec<(NodeId, Span)>);
+#[derive(Clone, Debug, Default)]
+pub(super) struct SoleHolders {
+    /// In the order of the blocks. Adjacent blocks of one peer are one span.
+    spans: Vec<(NodeId, Span)>,
+    /// Earlier ones, whose hops serve on until their successors have caught up.
+    relieved: Vec<(NodeId, Span)>,
+}
+
+impl PartialEq for SoleHolders {
+    fn eq(&self, other: &SoleHolders) -> bool {
+        self.spans == other.spans
+    }
+}
 
 impl SoleHolders {
     pub fn new(blocks: Span, holder: impl Fn(u16) -> Option<NodeId>) -> SoleHolders {
@@ -16,15 +26,15 @@ impl SoleHolders {
                 _ => spans.push((peer, Span::new(block, block + 1))),
             }
         }
-        SoleHolders(spans)
+        SoleHolders { spans, relieved: Vec::new() }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, Span)> + Clone {
-        self.0.iter().copied()
+        self.spans.iter().copied()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.spans.is_empty()
     }
 
     pub fn of(&self, block: u16) -> Option<NodeId> {
@@ -36,7 +46,17 @@ impl SoleHolders {
     }
 
     pub fn trusts(&self, peer: NodeId, blocks: Span) -> bool {
-        self.iter().any(|(holder, span)| holder == peer && span.covers(blocks))
+        self.iter().chain(self.relieved()).any(|(holder, span)| holder == peer && span.covers(blocks))
+    }
+
+    pub fn relieved(&self) -> impl Iterator<Item = (NodeId, Span)> {
+        self.relieved.iter().copied()
+    }
+
+    /// Takes the place of the `earlier` ones. Each that `still_serves` stays trusted.
+    pub fn relieve(&mut self, earlier: &SoleHolders, still_serves: impl Fn(NodeId) -> bool) {
+        let earlier = earlier.iter().chain(earlier.relieved());
+        self.relieved = earlier.filter(|&(peer, span)| !self.trusts(peer, span) && still_serves(peer)).collect();
     }
 
     /// Those of `blocks` that are verified.

@@ -420,7 +420,8 @@ impl Pipeline {
         self.standbys.on_planned(false);
         // A standby would send the client its recording too.
         if shared.config.strategy.standbys && progress.request.earlier_taps.is_empty() {
-            let (wanted, is_lacking) = standbys::wanted(now, shared, progress, self.context());
+            let context = Context { excluded: &self.excluded.for_standbys(), ..self.context() };
+            let (wanted, is_lacking) = standbys::wanted(now, shared, progress, context);
             self.standbys.on_planned(is_lacking);
             self.replicas.set_standbys(now, shared, progress, wanted);
             if self.replicas.cut_back_orphans(now, shared) {
