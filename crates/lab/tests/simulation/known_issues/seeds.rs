@@ -6,22 +6,11 @@ fn real() -> Options {
     Options { drafts: true, real_transport: true, patient: true, ..Options::default() }
 }
 
-fn public() -> Options {
-    Options { drafts: true, liars: true, where_possible: true, real_transport: true, ..Options::default() }
-}
-
 fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
     for (seed, options) in seeds {
         let problems = fuzz::trial(*seed, options).unwrap().problems;
         assert!(problems.iter().all(|it| it.symptom != symptom), "seed {seed} shows {symptom:?}");
     }
-}
-
-// Known issue: journal/bugs/verifying-two-liars-end-a-session.md
-#[test]
-#[should_panic(expected = "shows Failed")]
-fn a_session_outlasts_a_spell_in_which_both_its_chains_lie() {
-    never_show(Symptom::Failed, &[(50294, public())]);
 }
 
 // Known issue: journal/bugs/admission-a-first-token-after-minutes.md

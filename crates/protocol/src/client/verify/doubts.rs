@@ -50,6 +50,11 @@ impl Doubts {
         peers.iter().for_each(|&peer| self.peers.entry(peer).or_default().disputes += 1);
     }
 
+    /// The disputes so far may each have had a liar of their own, and so prove nothing of the tokens.
+    pub fn allow_for_several_liars(&mut self) {
+        self.in_every_dispute = None;
+    }
+
     pub fn on_token(&mut self) {
         (self.in_every_dispute, self.unsettled) = (None, 0);
     }

@@ -72,6 +72,11 @@ impl KnownAnswers {
         are_known && self.takers.get(&peer).is_some_and(|taker| taker.has_answered)
     }
 
+    /// Whether holders of some block give different answers, with no two alike. Some of them compute wrongly just now.
+    pub fn is_split(&self) -> bool {
+        self.blocks.iter().any(|answer| matches!(answer, Answer::Open(said) if said.len() > 1))
+    }
+
     /// Takes a peer's answers, for the blocks from `first` on.
     pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
         let taker = self.takers.get_mut(&peer).filter(|taker| asked >= self.began && !taker.has_answered);
