@@ -14,11 +14,9 @@ fn a_stranger_that_joins_a_sole_holder_and_refuses_everything_closes_nothing() {
     assert!(answer.is_right, "the stranger has closed the swarm");
 }
 
-// Known issue: journal/bugs/verifying-a-dispute-has-no-end.md
 #[test]
-#[should_panic(expected = "it has replayed again and again")]
 fn a_dispute_that_nobody_can_decide_is_not_replayed_until_the_stall_time_out() {
     let answer = ask(&mut with_liar(&[ALL], ALL), by_default(), &[FORGES]);
-    assert!(answer.error().is_some());
+    assert_eq!(answer.error(), Some(&GenerateError::NoWitness { blocks: ALL }));
     assert!(answer.replicas.len() <= 8, "it has replayed again and again");
 }

@@ -66,6 +66,13 @@ impl KnownAnswers {
         }
     }
 
+    /// The same, once the takers of this round have had time to answer.
+    pub fn repeat_if_over(&mut self, now: Time) {
+        if now - self.began >= 4 * KNOWN_ANSWER_PATIENCE {
+            self.repeat(now);
+        }
+    }
+
     /// Whether a peer has answered in this round, and its answers for `span` could be marked.
     pub fn has_marked(&self, peer: NodeId, span: Span) -> bool {
         let are_known = self.blocks[span.indices()].iter().all(|answer| matches!(answer, Answer::Known(_)));

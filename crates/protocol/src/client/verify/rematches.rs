@@ -1,0 +1,36 @@
+//! When two chains that differ, and that no third can decide between, are computed again. Each try costs two replays.
+
+use std::time::Duration;
+
+use super::known_answers::KnownAnswers;
+use crate::Time;
+
+/// The wait before each try. A single fault needs only the first.
+const RESTS: [Duration; 4] = [Duration::ZERO, Duration::from_secs(4), Duration::from_secs(16), Duration::from_secs(60)];
+
+/// Those since the last token.
+#[derive(Default)]
+pub(super) struct Rematches {
+    tries: usize,
+    resting_since: Option<Time>,
+    /// The known-answer test has shown the fault, and so will show its end.
+    is_fault_seen: bool,
+}
+
+impl Rematches {
+    /// Whether it is time for the next try. `have_passed` says whether the chains' peers all agree in a test.
+    pub fn is_due(&mut self, now: Time, test: &mut KnownAnswers, have_passed: impl Fn(&KnownAnswers) -> bool) -> bool {
+        self.is_fault_seen |= test.is_split();
+        if self.is_fault_seen {
+            if have_passed(test) {
+                return true;
+            }
+            test.repeat_if_over(now);
+        }
+        now - *self.resting_since.get_or_insert(now) >= RESTS[self.tries.min(RESTS.len() - 1)]
+    }
+
+    pub fn on_try(&mut self) {
+        *self = Rematches { tries: self.tries + 1, ..Rematches::default() };
+    }
+}
