@@ -54,13 +54,17 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
 #[test]
 fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
     // One heir needs a minute to catch up with both chains, and a crash gives it no further time.
-for (pins, after_s, fault) in [(&[FRONT, FRONT, BACK][..], 40.0, Fault::Leave), (&[FRONT, FRONT, BACK], 70.0, Fault::Crash), (&[FRONT, BACK], 40.0, Fault::Crash)] {
-    let mut story = dear_to_replay(pins);
-    (0..3).for_each(|_| story.add_peer(BACK));
-    story.simulation.run_for(after_s);
-    story.strike_server_of(4, fault);
-    let pause_ms = longest_pause_ms(story);
-    assert!(pause_ms < 10_000, "nothing was handed over: {pause_ms} ms after {fault:?} among {pins:?}");
+    for (pins, after_s, fault) in [
+        (&[FRONT, FRONT, BACK][..], 40.0, Fault::Leave),
+        (&[FRONT, FRONT, BACK], 70.0, Fault::Crash),
+        (&[FRONT, BACK], 40.0, Fault::Crash),
+    ] {
+        let mut story = dear_to_replay(pins);
+        (0..3).for_each(|_| story.add_peer(BACK));
+        story.simulation.run_for(after_s);
+        story.strike_server_of(4, fault);
+        let pause_ms = longest_pause_ms(story);
+        assert!(pause_ms < 10_000, "nothing was handed over: {pause_ms} ms after {fault:?} among {pins:?}");
     }
 }
 

@@ -71,7 +71,9 @@ fn nor_does_it_succeed_a_sole_holder() {
         match swarm.next() {
             Seen::Message(it) if tokens >= 100 && [it.from, it.to].contains(&node(11)) => {}
             // It is honest in the long answer, where a replay would show it up.
-            Seen::Message(it) if matches!(it.message, Message::Outputs { from: id, .. } | Message::Inputs { to: id, .. } if id.session != disputed) => swarm.deliver(it),
+            Seen::Message(it) if matches!(it.message, Message::Outputs { from: id, .. } | Message::Inputs { to: id, .. } if id.session != disputed) => {
+                swarm.deliver(it)
+            }
             Seen::Message(it) => forger.meddle(0, it).into_iter().for_each(|it| swarm.deliver(it)),
             Seen::Event(SessionEvent::Token { .. }) => tokens += 1,
             _ => {}

@@ -1,4 +1,4 @@
-//! The parties to disputes that no token has settled. None of them wins because the others go.
+//! The parties to disputes that have not been settled. None of them wins because the others go.
 
 use std::time::Duration;
 
@@ -29,17 +29,12 @@ impl Disputants {
         }
     }
 
-    /// Two chains of these `peers` have agreed on a token.
-    pub fn clear(&mut self, peers: impl Iterator<Item = NodeId>) {
-        if !self.0.is_empty() {
-            peers.for_each(|peer| _ = self.0.remove(&peer));
-        }
+    pub fn clear(&mut self, peers: &[NodeId]) {
+        peers.iter().for_each(|peer| _ = self.0.remove(peer));
     }
 
     /// Whether a peer must not come to serve a block unchecked.
     pub fn bars(&self, peer: NodeId, block: u16) -> bool {
-        self.0.get(&peer).is_some_and(|(_, held_alone)| {
-            !held_alone.iter().any(|span| span.contains(block))
-        })
+        self.0.get(&peer).is_some_and(|(_, held_alone)| !held_alone.iter().any(|span| span.contains(block)))
     }
 }

@@ -6,7 +6,8 @@ use super::known_answers::KnownAnswers;
 use crate::Time;
 
 /// The wait before each try. A single fault needs only the first.
-const RESTS: [Duration; 4] = [Duration::ZERO, Duration::from_secs(4), Duration::from_secs(16), Duration::from_secs(60)];
+const RESTS: [Duration; 4] =
+    [Duration::ZERO, Duration::from_secs(4), Duration::from_secs(16), Duration::from_secs(60)];
 
 /// Those since the last token.
 #[derive(Default)]
@@ -19,7 +20,12 @@ pub(super) struct Rematches {
 
 impl Rematches {
     /// Whether it is time for the next try. `have_passed` says whether the chains' peers all agree in a test.
-    pub fn is_due(&mut self, now: Time, test: &mut KnownAnswers, have_passed: impl Fn(&KnownAnswers) -> bool) -> bool {
+    pub fn is_due(
+        &mut self,
+        now: Time,
+        test: &mut KnownAnswers,
+        have_passed: impl Fn(&KnownAnswers) -> bool,
+    ) -> bool {
         self.is_fault_seen |= test.is_split();
         if self.is_fault_seen {
             if have_passed(test) {

@@ -60,7 +60,10 @@ impl Side {
 
     /// The peers of its route and its target that another side must confirm.
     pub fn checked_replicas(&self, sole: &SoleHolders) -> impl Iterator<Item = NodeId> {
-        self.pipeline.replicas().filter(|it| it.is_active() && !sole.trusts(it.peer(), it.span)).map(Replica::peer)
+        self.pipeline
+            .replicas()
+            .filter(|it| it.is_active() && !sole.trusts(it.peer(), it.span))
+            .map(Replica::peer)
     }
 
     /// The same for its route alone.
