@@ -1,17 +1,17 @@
 # A session that has caught a sole holder lying waits, while newer ones use that peer
 
-**Status:** open (waits)
+**Status:** fixed
 
-**How it showed.** `relay lab fuzz --liars --where-possible --seeds 1192,2792`: a newcomer is served past a session that has been under `capacity` for over 10 s.
+**Found by** the fuzzer, with `--liars --where-possible`: seeds 2896, 71748 and 71768.
 
-**Cause.** A peer that fails the known-answer test is usually let take it again after 5 s, which is safe because the other chain checks it. Nobody checks a
-sole holder, so the session never uses it again. Convictions belong to a session, and a newcomer's own test finds the peer reformed.
+**How it showed.** A newcomer was served past a session that had been under `capacity` for over 10 s, and stayed there for minutes.
 
-**Tried.** With a pardon, the peer need only ignore the second test to be trusted again.
+**Cause.** Nobody checks a sole holder, so a session never again uses one that has failed the known-answer test. Convictions belong to a session, and a newcomer's own test finds the peer reformed.
 
-**Test.** `a_sole_holder_that_has_recovered_serves_the_session_that_caught_it_before_a_newer_one` in `crates/protocol/tests/strangers/sole_holders.rs` is expected to fail.
-`a_sole_holder_that_fails_the_known_answer_test_is_not_trusted_again` before it guards the rule.
+**Fix.** The session looks for another holder for 8 s, and then ends with the error that it had at its stall time-out. Its tokens are in doubt, and its user can ask again.
+A pardon was tried first: the peer then need only ignore the second test to be trusted again.
 
-**Cost.** None.
+**Test.** `a_session_that_has_caught_its_sole_holder_ends_before_newer_ones_have_passed_it_for_long` in `crates/protocol/tests/strangers/sole_holders.rs`, and
+`no_session_waits_on_for_a_sole_holder_that_has_spoilt_it` in `crates/lab/tests/simulation/sole_holders.rs`.
 
-**Known issue.** A session that has caught a block's only holder computing wrongly waits for another holder, even if that peer recovers. Ask again.
+**Cost.** Such an answer ends even if its tokens were right, and a holder would have come a minute later.

@@ -8,7 +8,7 @@
 
 **Cause.** A holder that refuses still counts as a witness.
 
-**Tried.** Nothing yet. A fallback on refusal is ruled out: a liar could then fill the honest holder, and be left unchecked.
+**Tried.** No fix is possible without a fallback on refusal, since a client cannot tell this stranger from an honest holder that is full. That is ruled out: a liar could then fill the honest holder, and be left unchecked.
 
 **Test.** `a_stranger_that_joins_a_sole_holder_and_refuses_everything_closes_nothing` in `crates/protocol/tests/strangers/public_stalls.rs`, expected to fail.
 

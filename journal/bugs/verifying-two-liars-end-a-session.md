@@ -1,16 +1,15 @@
 # Two liars at once can end a session whose tokens were right
 
-**Status:** open (strangers)
+**Status:** fixed
 
-**How it showed.** The fuzzer: seed 630549 with `--drafts --liars --where-possible --patient`. A session failed after one token, which was right, with the error
-that its tokens are not to be trusted. That seed has another history now. Seed 50294, with `--real-transport` for `--patient`, shows it in an answer that began on a survivor, and took two liars in turn as its witness.
+**Found by** the fuzzer: seed 630549 with `--drafts --liars --where-possible --patient`, and 50294 with `--real-transport` for `--patient`.
 
-**Cause.** Inferred from the history. Both holders of the verified blocks lied for 8 s, beside a sole holder. New chains kept contradicting the delivered token,
-which the client blames on the sole holder.
+**How it showed.** An answer that had begun on an honest sole holder took two liars in turn as its witness. It failed with the error that its tokens are not to be trusted.
 
-**Tried.** No fix yet.
+**Cause.** Disputes that share no peer count as proof against the tokens, since one liar cannot cause them. The known-answer test had shown that there were more, and nothing read that.
 
-**Test.** `a_session_outlasts_a_spell_in_which_both_its_chains_lie` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail. A change of the
-protocol's draws can hide the bug from these seeds.
+**Fix.** A dispute is no such proof while holders of some block all give different answers to the test.
 
-**Known issue.** Beside a sole holder, liars in both chains can end an answer with the error that it is not to be trusted, though its tokens were right.
+**Test.** `witnesses_that_all_compute_wrongly_for_a_while_disprove_no_token` in `crates/lab/tests/simulation/sole_holders.rs`.
+
+**Cost.** The verdict on tokens that are wrong waits until two holders agree. Two deliberate liars that pass the test can still cause it, as they can [change tokens](k1c-two-peers-collude.md).
