@@ -185,7 +185,9 @@ impl Verifier {
     /// The peers that cannot vouch for the side `partner`.
     fn barred_beside(&self, partner: usize) -> FxHashSet<NodeId> {
         let sole = self.sole.iter().map(|(peer, _)| peer);
-        self.sides[partner].checked_peers(&self.sole).chain(sole).chain(self.liars.keys().copied()).collect()
+        // A sole holder that has been relieved may still be in its route.
+        let hops = self.sides[partner].pipeline.route().iter().map(|hop| hop.peer);
+        self.sides[partner].checked_peers(&self.sole).chain(hops).chain(sole).chain(self.liars.keys().copied()).collect()
     }
 }
 
