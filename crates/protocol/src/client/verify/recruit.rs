@@ -187,7 +187,12 @@ impl Verifier {
         let sole = self.sole.iter().map(|(peer, _)| peer);
         // A sole holder that has been relieved may still be in its route.
         let hops = self.sides[partner].pipeline.route().iter().map(|hop| hop.peer);
-        self.sides[partner].checked_peers(&self.sole).chain(hops).chain(sole).chain(self.liars.keys().copied()).collect()
+        self.sides[partner]
+            .checked_peers(&self.sole)
+            .chain(hops)
+            .chain(sole)
+            .chain(self.liars.keys().copied())
+            .collect()
     }
 }
 
