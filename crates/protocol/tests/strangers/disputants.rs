@@ -9,7 +9,7 @@ use crate::liar::*;
 use crate::sole_holders::*;
 use crate::swarm::*;
 
-fn farewell(swarm: &mut Swarm, index: usize) {
+pub fn farewell(swarm: &mut Swarm, index: usize) {
     let bench = &mut swarm.peers[index];
     bench.peer.leave(bench.now);
     let advert = bench.peer.advert().clone();

@@ -144,8 +144,10 @@ impl Verifier {
         progress: &Progress<'_>,
         partner: usize,
     ) -> Option<Recruit> {
-        let (barred, blocks, positions) =
-            (self.barred_beside(partner), self.lead().blocks(), progress.request.positions());
+        let (barred, blocks) = (self.barred_beside(partner), self.lead().blocks());
+        // A witness that is only welcome must not set the session a new limit.
+        let is_needed = self.needs_more_holders(now, shared, progress);
+        let positions = if is_needed { progress.expected_length() } else { progress.request.positions() };
         let others = Vec::from_iter(holders(shared, positions).filter(|(peer, _)| !barred.contains(peer)));
         let is_held = |block| others.iter().any(|(_, span)| span.contains(block));
         let sole = SoleHolders::new(blocks, |block| self.sole.of(block).filter(|_| !is_held(block)));

@@ -1,0 +1,74 @@
+//! Answers that have unverified blocks, when those get further holders.
+
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::disputants::farewell;
+use crate::sole_holders::*;
+use crate::swarm::*;
+
+const FIRST: NodeId = node(12);
+
+/// An answer of 800 positions that begins on [`FIRST`] alone. Holders with these `caches` join it. From the hundredth token on, each message
+/// is shown to `passes`, with the time since.
+fn joined_by(caches: &[u32], mut passes: impl FnMut(&mut Swarm, Duration, &Envelope) -> bool) -> Answer {
+    let mut swarm = sized(&[(FRONT, 4096), (FRONT, 4096), (BACK, 4096)]);
+    swarm.sampling = Duration::from_millis(20);
+    let (mut fault_at, mut last_token) = (None, (0, swarm.now));
+    let answer = ask_while(
+        &mut swarm,
+        request(600, 200).verifying(Verify::WherePossible),
+        &[],
+        |swarm, results, envelope| {
+            if results >= 5 && swarm.peers.len() == 3 {
+                for (number, &cache) in (20..).zip(caches) {
+                    let bench = Bench::sized(node(number), BACK, 5.0, cache);
+                    swarm.gossip([bench.peer.advert().clone()]);
+                    swarm.peers.push(bench);
+                }
+            }
+            last_token = if results > last_token.0 { (results, swarm.now) } else { last_token };
+            assert!(swarm.now - last_token.1 < Duration::from_secs(10), "it waits after {results} tokens");
+            let now = swarm.now;
+            results < 100 || passes(swarm, now - *fault_at.get_or_insert(now), envelope)
+        },
+    );
+    assert!(answer.is_right, "{:?}", answer.results.last());
+    answer
+}
+
+#[test]
+fn a_short_pause_of_a_sole_holder_sends_no_answer_to_a_holder_that_is_too_small_for_it() {
+    let answer = joined_by(&[1024], |_, since, it| {
+        since > Duration::from_secs(3) || ![it.from, it.to].contains(&FIRST)
+    });
+    assert!(answer.chains.iter().flatten().all(|hop| hop.0 != node(20)));
+}
+
+#[test]
+fn two_successors_share_an_answer_that_neither_can_cache_twice() {
+    let mut has_left = false;
+    joined_by(&[1024, 1024], |swarm, _, it| {
+        if !std::mem::replace(&mut has_left, true) {
+            farewell(swarm, 2);
+        }
+        ![it.from, it.to].contains(&FIRST)
+    });
+}
+
+#[test]
+fn a_chain_that_its_sole_holder_has_no_more_room_for_turns_to_a_holder_that_has_joined() {
+    let mut kept = None;
+    joined_by(&[4096], |swarm, _, it| match &it.message {
+        Message::Close { id, .. } if kept == Some(*id) => kept.take().is_some(),
+        Message::Outputs { from: id, .. } if it.from == FIRST => *kept.get_or_insert(*id) == *id,
+        Message::Status(status) if it.from == FIRST && *kept.get_or_insert(status.id) != status.id => {
+            let message = Message::Refused { id: status.id, reason: Refusal::Full(BACK), load: status.load };
+            swarm.deliver(Envelope { message, ..*it });
+            false
+        }
+        _ => true,
+    });
+}
