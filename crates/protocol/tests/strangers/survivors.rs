@@ -126,6 +126,27 @@ fn an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_
     }
 }
 
+#[test]
+fn a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it_too_large() {
+    for (request, tokens) in [(unlimited(200), 825), (request(560, 5), 5)] {
+        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+        let (back, mut delivered) = (after(&swarm, 12), 0);
+        swarm
+            .client
+            .ask(swarm.now, request.verifying(Verify::WherePossible).waiting_up_to(Duration::from_secs(60)));
+        loop {
+            match swarm.next() {
+                Seen::Message(it) if swarm.now >= back || !involves(&it, node(13)) => swarm.deliver(it),
+                Seen::Event(SessionEvent::Token { .. }) => delivered += 1,
+                Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+                Seen::Event(SessionEvent::Done(_)) => break,
+                _ => {}
+            }
+        }
+        assert_eq!(delivered, tokens);
+    }
+}
+
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md
 #[test]
 #[should_panic(expected = "the survivor has changed the answer")]
