@@ -147,6 +147,23 @@ fn a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it
     }
 }
 
+#[test]
+fn a_nan_from_both_chains_keeps_neither_holder_from_surviving() {
+    let mut swarm = honest(&[ALL, ALL]);
+    let mut overflow = Liar::new(vec![(Lie::SendsNan(Readers::Client), 0, 1.0)], 0);
+    let first = ask_while(&mut swarm, by_default(), &[], |swarm, _, it| {
+        let from = if it.from == CLIENT { CLIENT } else { LIAR };
+        for changed in overflow.meddle(0, Envelope { from, to: it.to, message: it.message.clone() }) {
+            swarm.deliver(Envelope { from: it.from, ..changed });
+        }
+        false
+    });
+    assert_eq!(first.error(), Some(&relay_model::NotFinite.into()));
+    let due = after(&swarm, 10);
+    ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, node(11))).is_right_but_for(&[ALL]);
+    assert!(swarm.now < due);
+}
+
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md
 #[test]
 #[should_panic(expected = "the survivor has changed the answer")]
