@@ -1,0 +1,15 @@
+# A recruit that computes wrongly stops an answer that had run without it
+
+**Status:** fixed
+
+**Found by** an independent test of the core.
+
+**How it showed.** An answer went on after its second holder had left. A faulty peer joined, became its witness and was convicted. The answer then waited for another.
+
+**Cause.** A recruit took the known-answer test only once the answer depended on it.
+
+**Fix.** It takes the test while it catches up, and is dismissed if it fails.
+
+**Test.** `a_recruit_that_fails_the_known_answer_test_stops_no_answer` in `crates/lab/tests/simulation/sole_holders.rs`.
+
+**Cost.** None. Where no two holders have given the session the same answers, nothing shows who is wrong, and it still waits.
