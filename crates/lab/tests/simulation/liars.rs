@@ -146,6 +146,24 @@ fn no_peer_changes_sides_if_another_holder_soon_comes() {
 }
 
 #[test]
+fn a_long_prompt_is_not_begun_again_for_a_hop_that_is_silent_for_a_fraction_of_its_time() {
+    let mut settings = Vec::from_iter((0..3).map(|nth| format!("peers.{nth}.position_ms=2")));
+    settings.extend(
+        [VERIFIED[0], "load.prompt_tokens={ median = 3500, sigma = 0, max = 3500 }"].map(String::from),
+    );
+    let mut story = Story::with(&[[0, 8]; 3], &Vec::from_iter(settings.iter().map(String::as_str)));
+    story.simulation.run_for(2.0);
+    story.strike_server_of(0, Fault::Freeze { for_s: 6.0 });
+    story.simulation.run_for(35.0);
+    assert!(story.session().routes.len() > 1, "the route has yet to use the spare holder");
+    let witness = story.session().witnesses.last().unwrap().chain[0].peer.clone();
+    let node = spares(&story, 0).into_iter().find(|&node| name(&story, node) == witness).unwrap();
+    story.simulation.strike(node, Fault::Freeze { for_s: 7.0 });
+    let session = story.ends_well();
+    assert!(turncoats(&session).is_empty() && session.tokens[0].ms < 80_000, "{:?}", session.tokens[0]);
+}
+
+#[test]
 fn a_peer_changes_sides_rather_than_leave_a_session_with_two_holders_stalled() {
     let (mut story, witness) = lopsided();
     story.simulation.strike(witness, Fault::Crash);
