@@ -8,7 +8,7 @@
 
 **Cause.** Its limit was half of the survivor's KV cache, although the other holder might be back.
 
-**Fix.** While a witness may be regained, the limit is that of two holders.
+**Fix.** While a witness may be regained, the limit is that of two holders. A prompt that does not fit meanwhile is refused as `busy`, which clients retry.
 
 **Test.** `a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it_too_large` in `crates/protocol/tests/strangers/survivors.rs`.
 

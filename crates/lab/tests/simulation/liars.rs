@@ -159,7 +159,7 @@ fn a_long_prompt_is_not_begun_again_for_a_hop_that_is_silent_for_a_fraction_of_i
     let witness = story.session().witnesses.last().unwrap().chain[0].peer.clone();
     let node = spares(&story, 0).into_iter().find(|&node| name(&story, node) == witness).unwrap();
     story.simulation.strike(node, Fault::Freeze { for_s: 7.0 });
-    let session = story.ends_well();
+    let session = story.judge().0.sessions.swap_remove(0);
     assert!(turncoats(&session).is_empty() && session.tokens[0].ms < 80_000, "{:?}", session.tokens[0]);
 }
 

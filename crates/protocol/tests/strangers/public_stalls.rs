@@ -14,6 +14,15 @@ fn a_stranger_that_joins_a_sole_holder_and_refuses_everything_closes_nothing() {
     assert!(answer.is_right, "the stranger has closed the swarm");
 }
 
+// Known issue: journal/bugs/verifying-a-slow-second-holder-closes-the-swarm.md
+#[test]
+#[should_panic(expected = "the volunteer has closed the swarm")]
+fn a_volunteer_that_joins_a_sole_holder_and_is_far_too_slow_closes_nothing() {
+    let mut swarm = honest(&[ALL, ALL]);
+    swarm.peers[1].hold_work();
+    assert!(ask(&mut swarm, by_default(), &[]).is_right, "the volunteer has closed the swarm");
+}
+
 #[test]
 fn a_dispute_that_nobody_can_decide_is_not_replayed_until_the_stall_time_out() {
     let answer = ask(&mut with_liar(&[ALL], ALL), by_default(), &[FORGES]);

@@ -131,13 +131,15 @@ fn a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it
     for (request, tokens) in [(unlimited(200), 825), (request(560, 5), 5)] {
         let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
         let (back, mut delivered) = (after(&swarm, 12), 0);
-        swarm
-            .client
-            .ask(swarm.now, request.verifying(Verify::WherePossible).waiting_up_to(Duration::from_secs(60)));
+        let request = request.verifying(Verify::WherePossible);
+        swarm.client.ask(swarm.now, request.clone());
         loop {
             match swarm.next() {
                 Seen::Message(it) if swarm.now >= back || !involves(&it, node(13)) => swarm.deliver(it),
                 Seen::Event(SessionEvent::Token { .. }) => delivered += 1,
+                Seen::Event(SessionEvent::Failed(GenerateError::Busy { .. })) => {
+                    _ = swarm.client.ask(swarm.now, request.clone())
+                }
                 Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
                 Seen::Event(SessionEvent::Done(_)) => break,
                 _ => {}

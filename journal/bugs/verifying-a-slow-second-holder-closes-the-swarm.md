@@ -1,0 +1,17 @@
+# A very slow volunteer closes a swarm that worked
+
+**Status:** open (waits)
+
+**Found by** an independent test of the core.
+
+**How it showed.** A second holder joined that needed 13 s for a token. The idle swarm refused a short request as `busy` after 28 s, and gave the next a token every 13 s.
+
+**Cause.** A holder counts as a witness whatever its speed.
+
+**Tried.** Nothing. A fallback on slowness is ruled out as [one on refusal](verifying-a-stranger-that-refuses-closes-the-swarm.md) is: a liar could keep the honest holder busy.
+
+**Test.** `a_volunteer_that_joins_a_sole_holder_and_is_far_too_slow_closes_nothing` in `crates/protocol/tests/strangers/public_stalls.rs`, expected to fail.
+
+**Cost.** None.
+
+**Known issue.** A verified answer goes at the pace of a block's only second holder, and a very slow one gets requests refused as `busy`. `--no-verify` gets past it.
