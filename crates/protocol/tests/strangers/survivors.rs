@@ -83,6 +83,22 @@ fn the_first_holder_to_answer_after_the_client_s_own_cut_is_not_left_unchecked()
     }
 }
 
+#[test]
+fn nor_is_one_that_has_joined_during_that_cut() {
+    let mut heal = None;
+    let answer = ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+        if results < 5 {
+            return true;
+        }
+        let heal = *heal.get_or_insert(after(swarm, 7));
+        if swarm.now >= heal && swarm.peers.len() == 2 {
+            join(swarm, node(20), ALL);
+        }
+        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(3)
+    });
+    answer.is_right_but_for(&[]);
+}
+
 /// A long answer in which peer 10 is silent for 8 s. [`LIAR`] forges all from the token `lies_from` on.
 fn with_an_outage(swarm: &mut Swarm, request: Request, lies_from: usize) -> Answer {
     swarm.sampling = Duration::from_millis(50);
