@@ -8,7 +8,7 @@
 
 **Cause.** A recruit took the known-answer test only once the answer depended on it.
 
-**Fix.** It takes the test while it catches up, and is dismissed if it fails.
+**Fix.** It takes the test while it catches up, and is dismissed if it fails. If it fails later, and the block has no other holder, the earlier sole holder goes on alone.
 
 **Test.** `a_recruit_that_fails_the_known_answer_test_stops_no_answer` in `crates/lab/tests/simulation/sole_holders.rs`.
 

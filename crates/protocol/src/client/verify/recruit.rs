@@ -25,10 +25,12 @@ const CAUGHT_UP_MS: f32 = 1000.0;
 /// A recruit has this long to find its hops. Each recruit puts the next off by this much more, as each costs a replay.
 const RECRUIT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Only a session that has lost a witness has this.
+/// Only a session that has lost a witness, or outgrown a sole holder, has this.
 #[derive(Default)]
 pub(super) struct Recruiting {
     pub recruit: Option<Recruit>,
+    /// The sole holders that it had before the last recruit became a side.
+    pub before: SoleHolders,
     tries: u32,
     next_look: Time,
 }
@@ -92,6 +94,7 @@ impl Verifier {
             && now - progress.waiting_since >= NOTICE_AFTER
             && self.sides.iter().any(|side| side.pipeline.lacks_room());
         if let Some(recruit) = state.recruit.take_if(|it| is_cramped || it.is_ready(progress)) {
+            state.before = self.sole.clone();
             self.enlist(now, shared, progress, recruit);
             state.next_look = now + RECRUIT_PATIENCE * state.tries;
         } else if now >= state.next_look {
