@@ -2,8 +2,10 @@
 
 use relay_protocol::*;
 
+use crate::bench::*;
 use crate::liar::*;
 use crate::sole_holders::*;
+use crate::swarm::*;
 
 // Known issue: journal/bugs/verifying-a-stranger-that-refuses-closes-the-swarm.md
 #[test]
@@ -28,4 +30,16 @@ fn a_dispute_that_nobody_can_decide_is_not_replayed_until_the_stall_time_out() {
     let answer = ask(&mut with_liar(&[ALL], ALL), by_default(), &[FORGES]);
     assert_eq!(answer.error(), Some(&GenerateError::NoWitness { blocks: ALL }));
     assert!(answer.replicas.len() <= 8, "it has replayed again and again");
+}
+
+// Known issue: journal/bugs/verifying-a-small-third-holder-bars-the-fallback.md
+#[test]
+#[should_panic(expected = "the small holder still counts")]
+fn an_answer_goes_on_with_the_one_holder_that_is_left_and_large_enough() {
+    let (mut swarm, lost) = (sized(&[(ALL, 4096), (ALL, 4096), (ALL, 128)]), node(11));
+    let request = request(300, 20).verifying(Verify::WherePossible);
+    let answer = ask_while(&mut swarm, request, &[], |_, results, it| {
+        results < 5 || ![it.from, it.to].contains(&lost)
+    });
+    assert!(answer.is_right, "the small holder still counts");
 }
