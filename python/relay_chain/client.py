@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import io
 import json
@@ -96,7 +97,7 @@ class Client:
         It has at most 64 tokens, unless `max_tokens` or another name for it, such as `max_new_tokens`, says otherwise.
         `max_tokens=None` sets no limit. After chat messages the text is the answer, without the model's thoughts.
         """
-        refuse(options, ["logprobs", "stream"], "generate() returns only text; use the `openai` package")
+        refuse(options, ["functions", "logprobs", "stream", "tools"], "generate() returns only text; use the `openai` package")
         if max_tokens not in (..., None):
             options["max_tokens"] = max_tokens
         elif all(options.get(name) is None for name in LIMITS):
@@ -202,6 +203,10 @@ class Client:
             how.get("add_generation_prompt") is not False or how.get("continue_final_message")
         ):
             choices = self._json("/v1/chat/completions", messages=items, **how, **options)["choices"]
+            # A chat's limit is only a cap, to the gateway.
+            limit = min((options[name] for name in ["max_tokens", *LIMITS] if (options.get(name) or 0) > 0), default=0)
+            if any(choice["finish_reason"] == "length" and len(choice["token_ids"]) < limit for choice in choices):
+                raise RelayError(f"the context or the swarm's KV caches ended before {limit} tokens", "context_length_exceeded")
             return [choice["message"]["content"] or "" for choice in choices]
         return [choice["text"] for choice in self._json("/v1/completions", prompt=tokens, **options)["choices"]]
 
@@ -230,5 +235,9 @@ class Client:
                 raise
             error = json.load(refusal)["error"]
             raise RelayError(error["message"], error["code"]) from None
-        except http.client.IncompleteRead:
-            raise RelayError("the session failed before all of its answer had come", "failed") from None
+        except http.client.IncompleteRead as cut:
+            error = {"message": "the session failed before all of its answer had come", "code": "failed"}
+            # A failure that comes after the status is the body.
+            with contextlib.suppress(ValueError, KeyError):
+                error = json.loads(cut.partial)["error"]
+            raise RelayError(error["message"], error["code"]) from None

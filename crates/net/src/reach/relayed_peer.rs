@@ -56,6 +56,8 @@ pub enum Due {
 pub struct Reservation {
     pub relay: Contact,
     pub connection: ConnectionId,
+    /// What the advert says. It differs from where this peer calls a relay on its own machine.
+    pub address: Address,
     asked: Instant,
     /// How long the relay took to agree, once it has.
     round_trip: Option<Duration>,
@@ -67,7 +69,8 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
-        Reservation { relay, connection, asked, round_trip: None, passed: asked, check: None }
+        let address = through(&relay);
+        Reservation { relay, connection, address, asked, round_trip: None, passed: asked, check: None }
     }
 
     fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
@@ -134,6 +137,11 @@ impl RelayedPeer {
         due
     }
 
+    /// Whether it has had no relay for longer than it takes to find another.
+    pub fn lacks_relay(&self, now: Instant) -> bool {
+        self.had_relay.is_none_or(|at| now - at > DIAL_TIMEOUT)
+    }
+
     pub fn has_failed(&self, relay: NodeId) -> bool {
         self.failed.contains(&relay)
     }
@@ -157,7 +165,7 @@ impl RelayedPeer {
 
     /// What its advert should now say, if that has changed.
     pub fn news(&mut self) -> Option<(Address, Circuit)> {
-        let Reservation { relay, round_trip, .. } = self.reservation.as_ref()?;
+        let Reservation { address, round_trip, .. } = self.reservation.as_ref()?;
         let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
         let relayed_percent =
             (self.relayed_share * 100.0 / f32::from(NOTABLE_PERCENT)).round() as u8 * NOTABLE_PERCENT;
@@ -167,7 +175,7 @@ impl RelayedPeer {
         };
         self.told
             .is_none_or(is_off)
-            .then(|| (through(relay), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+            .then(|| (address.clone(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
     }
 }
 
