@@ -8,7 +8,7 @@
 
 **Cause.** A survivor only had to have missed no answer lately. A peer that nobody had asked during the cut had missed none, and its fresh dial beat the old connections.
 
-**Fix.** A survivor of silent holders must have been answering for 3 s.
+**Fix.** A survivor of silent holders must have been answering for 3 s. Old connections that heal later than that still count as away.
 
 **Test.** `nor_is_one_that_has_joined_during_that_cut` in `crates/protocol/tests/strangers/survivors.rs`.
 

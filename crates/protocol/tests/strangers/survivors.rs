@@ -94,7 +94,7 @@ fn nor_is_one_that_has_joined_during_that_cut() {
         if swarm.now >= heal && swarm.peers.len() == 2 {
             join(swarm, node(20), ALL);
         }
-        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(3)
+        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(2)
     });
     answer.is_right_but_for(&[]);
 }
