@@ -12,4 +12,4 @@
 
 **Test.** `a_recruit_that_fails_the_known_answer_test_stops_no_answer` in `crates/lab/tests/simulation/sole_holders.rs`.
 
-**Cost.** None. Where no two holders have given the session the same answers, nothing shows who is wrong, and it still waits.
+**Cost.** A later conviction costs a [cold replay](k7-cold-replay.md) of one hop: 9 to 13 s with real processes and 2,800 positions. Where no two holders have given the session the same answers, nothing shows who is wrong, and it still waits.
