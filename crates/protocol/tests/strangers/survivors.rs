@@ -83,6 +83,22 @@ fn the_first_holder_to_answer_after_the_client_s_own_cut_is_not_left_unchecked()
     }
 }
 
+#[test]
+fn nor_is_one_that_has_joined_during_that_cut() {
+    let mut heal = None;
+    let answer = ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+        if results < 5 {
+            return true;
+        }
+        let heal = *heal.get_or_insert(after(swarm, 7));
+        if swarm.now >= heal && swarm.peers.len() == 2 {
+            join(swarm, node(20), ALL);
+        }
+        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(2)
+    });
+    answer.is_right_but_for(&[]);
+}
+
 /// A long answer in which peer 10 is silent for 8 s. [`LIAR`] forges all from the token `lies_from` on.
 fn with_an_outage(swarm: &mut Swarm, request: Request, lies_from: usize) -> Answer {
     swarm.sampling = Duration::from_millis(50);
@@ -124,6 +140,46 @@ fn an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_
         assert!(answer.is_right, "{:?}", answer.results.last());
         assert_eq!(!answer.unverified.is_empty(), falls_back);
     }
+}
+
+#[test]
+fn a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it_too_large() {
+    for (request, tokens) in [(unlimited(200), 825), (request(560, 5), 5)] {
+        let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+        let (back, mut delivered) = (after(&swarm, 12), 0);
+        let request = request.verifying(Verify::WherePossible);
+        swarm.client.ask(swarm.now, request.clone());
+        loop {
+            match swarm.next() {
+                Seen::Message(it) if swarm.now >= back || !involves(&it, node(13)) => swarm.deliver(it),
+                Seen::Event(SessionEvent::Token { .. }) => delivered += 1,
+                Seen::Event(SessionEvent::Failed(GenerateError::Busy { .. })) => {
+                    _ = swarm.client.ask(swarm.now, request.clone())
+                }
+                Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+                Seen::Event(SessionEvent::Done(_)) => break,
+                _ => {}
+            }
+        }
+        assert_eq!(delivered, tokens);
+    }
+}
+
+#[test]
+fn a_nan_from_both_chains_keeps_neither_holder_from_surviving() {
+    let mut swarm = honest(&[ALL, ALL]);
+    let mut overflow = Liar::new(vec![(Lie::SendsNan(Readers::Client), 0, 1.0)], 0);
+    let first = ask_while(&mut swarm, by_default(), &[], |swarm, _, it| {
+        let from = if it.from == CLIENT { CLIENT } else { LIAR };
+        for changed in overflow.meddle(0, Envelope { from, to: it.to, message: it.message.clone() }) {
+            swarm.deliver(Envelope { from: it.from, ..changed });
+        }
+        false
+    });
+    assert_eq!(first.error(), Some(&relay_model::NotFinite.into()));
+    let due = after(&swarm, 10);
+    ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, node(11))).is_right_but_for(&[ALL]);
+    assert!(swarm.now < due);
 }
 
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md

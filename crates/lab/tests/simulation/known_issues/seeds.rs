@@ -9,10 +9,6 @@ fn real() -> Options {
     Options { drafts: true, real_transport: true, patient: true, ..Options::default() }
 }
 
-fn public() -> Options {
-    Options { drafts: true, liars: true, where_possible: true, real_transport: true, ..Options::default() }
-}
-
 fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
     for redraw in 0..REDRAWS {
         for (seed, options) in seeds {
@@ -23,13 +19,6 @@ fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
             );
         }
     }
-}
-
-// Known issue: journal/bugs/verifying-two-liars-end-a-session.md
-#[test]
-#[should_panic(expected = "shows Failed")]
-fn a_session_outlasts_a_spell_in_which_both_its_chains_lie() {
-    never_show(Symptom::Failed, &[(50294, public())]);
 }
 
 // Known issue: journal/bugs/admission-a-newcomer-passes-a-starving-session-in-a-storm.md

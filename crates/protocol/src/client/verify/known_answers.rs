@@ -66,10 +66,22 @@ impl KnownAnswers {
         }
     }
 
+    /// The same, once the takers of this round have had time to answer.
+    pub fn repeat_if_over(&mut self, now: Time) {
+        if now - self.began >= 4 * KNOWN_ANSWER_PATIENCE {
+            self.repeat(now);
+        }
+    }
+
     /// Whether a peer has answered in this round, and its answers for `span` could be marked.
     pub fn has_marked(&self, peer: NodeId, span: Span) -> bool {
         let are_known = self.blocks[span.indices()].iter().all(|answer| matches!(answer, Answer::Known(_)));
         are_known && self.takers.get(&peer).is_some_and(|taker| taker.has_answered)
+    }
+
+    /// Whether holders of some block give different answers, with no two alike. Some of them compute wrongly just now.
+    pub fn is_split(&self) -> bool {
+        self.blocks.iter().any(|answer| matches!(answer, Answer::Open(said) if said.len() > 1))
     }
 
     /// Takes a peer's answers, for the blocks from `first` on.

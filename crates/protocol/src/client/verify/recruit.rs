@@ -25,10 +25,12 @@ const CAUGHT_UP_MS: f32 = 1000.0;
 /// A recruit has this long to find its hops. Each recruit puts the next off by this much more, as each costs a replay.
 const RECRUIT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Only a session that has lost a witness has this.
+/// Only a session that has lost a witness, or outgrown a sole holder, has this.
 #[derive(Default)]
 pub(super) struct Recruiting {
     pub recruit: Option<Recruit>,
+    /// The sole holders that it had before the last recruit became a side.
+    pub before: SoleHolders,
     tries: u32,
     next_look: Time,
 }
@@ -52,11 +54,6 @@ impl Recruit {
         from: NodeId,
         message: &Message,
     ) {
-        if !matches!(message, Message::Refused { .. })
-            && self.side.checked_replicas(&self.sole).any(|peer| peer == from)
-        {
-            self.side.peers.insert(from);
-        }
         let progress = in_background(now, shared, progress);
         self.side.pipeline.on_message(now, shared, &progress, from, message);
     }
@@ -97,6 +94,7 @@ impl Verifier {
             && now - progress.waiting_since >= NOTICE_AFTER
             && self.sides.iter().any(|side| side.pipeline.lacks_room());
         if let Some(recruit) = state.recruit.take_if(|it| is_cramped || it.is_ready(progress)) {
+            state.before = self.sole.clone();
             self.enlist(now, shared, progress, recruit);
             state.next_look = now + RECRUIT_PATIENCE * state.tries;
         } else if now >= state.next_look {
@@ -128,9 +126,11 @@ impl Verifier {
         let peers = self.barred_beside(self.recruit()?.partner);
         let Recruit { side, sole, .. } = self.recruit_mut()?;
         let reserved = sole.iter().map(|(peer, span)| (Some(peer), span)).collect();
-        side.pipeline.excluded = Exclusions { peers, reserved };
+        side.pipeline.excluded = Exclusions { peers, reserved, ..Exclusions::default() };
         let progress = in_background(now, shared, progress);
-        side.pipeline.dispute.is_none().then(|| side.pipeline.advance(now, shared, &progress))
+        let wake = side.pipeline.dispute.is_none().then(|| side.pipeline.advance(now, shared, &progress));
+        side.claim_route(sole);
+        wake
     }
 
     pub(super) fn dismiss_recruit(&mut self, now: Time, shared: &mut Shared) {
@@ -147,8 +147,10 @@ impl Verifier {
         progress: &Progress<'_>,
         partner: usize,
     ) -> Option<Recruit> {
-        let (barred, blocks, positions) =
-            (self.barred_beside(partner), self.lead().blocks(), progress.request.positions());
+        let (barred, blocks) = (self.barred_beside(partner), self.lead().blocks());
+        // A witness that is only welcome must not set the session a new limit.
+        let is_needed = self.needs_more_holders(now, shared, progress);
+        let positions = if is_needed { progress.expected_length() } else { progress.request.positions() };
         let others = Vec::from_iter(holders(shared, positions).filter(|(peer, _)| !barred.contains(peer)));
         let is_held = |block| others.iter().any(|(_, span)| span.contains(block));
         let sole = SoleHolders::new(blocks, |block| self.sole.of(block).filter(|_| !is_held(block)));
@@ -188,7 +190,14 @@ impl Verifier {
     /// The peers that cannot vouch for the side `partner`.
     fn barred_beside(&self, partner: usize) -> FxHashSet<NodeId> {
         let sole = self.sole.iter().map(|(peer, _)| peer);
-        self.sides[partner].all_peers().chain(sole).chain(self.liars.keys().copied()).collect()
+        // A sole holder that has been relieved may still be in its route.
+        let hops = self.sides[partner].pipeline.route().iter().map(|hop| hop.peer);
+        self.sides[partner]
+            .checked_peers(&self.sole)
+            .chain(hops)
+            .chain(sole)
+            .chain(self.liars.keys().copied())
+            .collect()
     }
 }
 
