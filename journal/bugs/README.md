@@ -2,9 +2,8 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 56
+## Open: 52
 
-- [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
@@ -34,7 +33,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
+- [One liar can falsify its shard in a listing](membership-one-liar-falsifies-a-shard-s-listing.md)
 - [A peer that joins from behind its founder's router announces its address at home](net-a-housemate-announces-its-home-address.md)
+- [A peer that has joined at `localhost` is lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
 - [A member whose port was taken is lost to a friend who was away](net-a-taken-port-hides-a-friend.md)
 - [A peer on a thin uplink looks dead while it learns that](net-a-thin-peer-looks-dead-while-it-learns.md)
 - [A hole that a cut makes is not always called `no_holder` in time](notices-a-hole-goes-unnamed-in-a-cut.md)
@@ -45,25 +46,21 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [A hole stays open beside a pinned peer, although the free peers could close it](placement-a-hole-stays-beside-a-pinned-peer.md)
-- [Without gossip, a block can keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
-- [Without gossip, idle nodes miss a crash for four minutes](placement-without-gossip-a-crash-is-missed.md)
 - [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
-- [A follow-up in a calm swarm may reuse no KV cache](reuse-a-follow-up-leaves-its-cache.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
-- [A dispute that nobody can decide is replayed until the stall time-out](verifying-a-dispute-has-no-end.md)
-- [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
+- [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
-- [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 
-## Fixed: 490
+## Fixed: 527
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
+- [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
@@ -77,14 +74,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
-- [A burst of prompts jammed a downlink, and running answers waited](admission-prompts-jam-a-downlink.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
 - [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
+- [Through SOCKS, a batch hung after the proxy's machine had rebooted](batch-hangs-behind-socks.md)
 - [A batch hung when its gateway's machine lost power](batch-hangs-on-a-lost-gateway.md)
 - [A large batch did not stop at a hole](batch-never-stops-at-a-hole.md)
+- [A batch never stopped if its gateway verified, and one of two holders was gone](batch-never-stops-without-a-witness.md)
+- [A batch sent its key to a proxy that it should have passed by](batch-uses-a-proxy-that-it-should-not.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
 - [C3, K4. A last hop could withhold its outputs for good](c3-k4-withheld-outputs.md)
@@ -259,12 +258,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [The model's thoughts came back as the user's words, or not at all](gateway-thoughts-came-back-as-the-users-words.md)
+- [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
 - [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)
+- [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [A number with a bound lost its exponent](grammar-bounded-number-loses-its-exponent.md)
@@ -284,6 +285,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Markup that a model only quoted was read as markup](grammar-quoted-markup-is-obeyed.md)
 - [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
 - [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
+- [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
+- [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K1e. A replay could carry a departed hop's row for an undelivered token into the next route](k1e-a-replay-s-last-step-runs-over.md)
@@ -326,6 +329,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [By UPnP, a port was never forwarded again once the machine had a new address](lan-upnp-forwards-to-an-old-address.md)
 - [A long session whose repair passed one peer twice replayed for ever](limits-a-chain-s-own-hops-fill-a-peer.md)
 - [A limit that just filled the context was cut short, and called done](limits-a-limit-at-the-context-passes-for-none.md)
 - [A pause of the largest holder ended an answer early, as if it were whole](limits-a-pause-ends-an-answer.md)
@@ -393,6 +397,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
+- [A founder who started before her network announced Docker's bridge for good](net-a-founder-announces-a-bridge.md)
+- [A founder on `[::]` announced a unique local address in place of her global one](net-a-founder-announces-a-unique-local-address.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
@@ -425,6 +431,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
+- [A cut between peers was called `capacity` after a hedge across it](notices-a-hedge-across-a-cut-is-called-capacity.md)
 - [In a very slow swarm, a migration was called a lack of capacity](notices-a-migration-passes-for-a-stall.md)
 - [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
@@ -462,6 +469,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [Peers left a block with one holder while they were the third of others](placement-a-third-holder-before-a-second.md)
+- [Without gossip, a block could keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
+- [Without gossip, idle nodes missed a crash for four minutes](placement-without-gossip-a-crash-is-missed.md)
 - [An earlier answer that mentioned `</think>` lost all text before it](prompts-a-mentioned-tag-cut-an-answer.md)
 - [gpt-oss was shown what it had told the user as its private thoughts](prompts-a-preamble-became-thoughts.md)
 - [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
@@ -479,6 +489,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The Python client sent one model's token ids to another](python-ids-go-to-another-model.md)
 - [The Python client did not warn of blocks that became unverified after 45 s](python-late-unverified-blocks.md)
 - [The Python client joined a model's thoughts to its answer](python-thoughts-in-an-answer.md)
+- [A follow-up in a calm swarm could reuse no KV cache](reuse-a-follow-up-leaves-its-cache.md)
 - [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
 - [S1b. Invented holders could still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
 - [S2. A stranger could evict all the running sessions of a peer](s2-a-stranger-evicts-running-sessions.md)
@@ -508,12 +519,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`relay reference` picked tokens from a NaN, for `hashed:N` with a bias](sampling-the-hashed-model-picked-from-a-nan.md)
 - [Statuses that crossed a later spec held a migration up, or brought a needless bridge](scale-stale-statuses.md)
 - [Deleting the cache lost a member's identity and totals](seats-lost-with-the-cache.md)
+- [A replaced peer could read on if its revocation was lost](security-a-lost-revocation.md)
 - [A model that fitted was said not to](serve-a-cache-beyond-the-context.md)
+- [A full disk still kept a sole holder from its swarm](serve-a-full-disk-keeps-a-holder-out.md)
 - [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
+- [`--data` kept the address that an announced name once had](serve-keeps-a-name-s-old-address.md)
 - [The service file hid GPUs, and its state was not where the manual implied](service-hides-the-gpu.md)
 - [`relay status` had no name or totals for a peer 400 ms away](status-has-no-name-for-a-far-peer.md)
 - [A damaged stored response was served, and answered from](store-a-damaged-response-is-served.md)
 - [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
+- [One home's 256 IPv6 networks counted as 256 machines](strangers-one-home-s-ipv6-networks.md)
 - [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
@@ -525,14 +540,28 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
 - [Keys locked each other out for good, on an idle swarm](turns-keys-lock-each-other-out.md)
 - [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
+- [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
+- [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
+- [A liar wins a dispute by outlasting the other holder](verifying-a-liar-outlasts-its-dispute.md)
+- [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
+- [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
+- [A sole holder that repeats its lies in one replay keeps a dispute open for good](verifying-a-repeated-lie-keeps-a-dispute-open.md)
 - [Restarting one of two holders stalls a long answer until it fails](verifying-a-restart-stalls-a-long-answer.md)
+- [Without gossip, a block whose second holder is in another shard goes unverified](verifying-a-second-holder-in-another-shard.md)
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
+- [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
+- [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
+- [On thin uplinks, long verified prompts restart each other's chains](verifying-long-prompts-restart-each-other.md)
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
+- [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
+- [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
+- [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)
 - [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
@@ -543,8 +572,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 - [A new commit on the Hub shut the founder out of its swarm](weights-a-commit-on-the-hub-shuts-the-founder-out.md)
+- [A deleted model file passed for a lasting copy](weights-a-deleted-file-passes-for-a-copy.md)
 - [A sole holder exited when a move could not write its new blocks](weights-a-failed-move-stops-a-sole-holder.md)
 - [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
+- [A holder with `--model FILE` kept no weights in its `--data`](weights-a-holder-keeps-none-of-its-file.md)
+- [A paused peer held up, for ever, those that shared its weights](weights-a-paused-sharer-holds-up-a-fetch.md)
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
 - [A power cut soon after a fetch destroyed the swarm's last copy of some weights](weights-fetched-but-never-synced.md)
@@ -552,4 +584,5 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer with `--model URL` could not restart while that server was down](weights-no-restart-while-the-server-is-down.md)
 - [A founder stopped passing weights on, in silence, when the file's ETag changed](weights-not-passed-on-after-a-new-etag.md)
 - [A peer could not make room, since it never deleted the embedding or the head](weights-the-embedding-never-makes-room.md)
+- [After a failed sync, the next start served weights that were not on the disk](weights-trusted-after-a-failed-sync.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
