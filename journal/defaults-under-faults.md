@@ -30,11 +30,10 @@ A like test of 9d86995d had 152,470 tokens and 274 faults. It found no wrong tok
 
 ## Open, and still without a test
 
-- A new peer's first prompt is refused at 28 s if its time goes mostly to attention, which peers do not measure at their start. One simulated world did not show it.
-- Idle peers on thin uplinks refuse a long prompt. It shares [an entry](bugs/net-delay-passes-for-a-thin-uplink.md), though its cause may be another.
-- A peer that is paused while it deletes a part of the weights holds up another that shares its folder, in silence.
-- A template that joins a bare float with `~` gets it without an exponent, unlike in transformers.
+- A damaged model's error can come minutes late while a holder is away.
+- At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
+- With no relay left, a friend whose peer restarts stays parted from the others.
+- After a hang-up during a cut, an empty swarm keeps that session's room, and is `busy` for up to 30 s.
 - Other random draws fail three tests now and then: of thin uplinks, of placement, and of a late client's hole.
-- The fuzzer's seed 267 with `--liars --where-possible` has a false `no_holder`. Seed 2072, with `--cache-ends --drafts` too, has nine routes in one wait.
-
-Read in the code, and not shown: a SOCKS proxy's connections have no keepalive, and weights through any proxy may take a new connection for each range.
+- The fuzzer's seed 831365 with liars has a long wait. Seed 2072, with `--liars --where-possible --cache-ends --drafts`, had nine routes in one wait.
+- Shards of 50 peers, which only the lab can ask for, do not settle.

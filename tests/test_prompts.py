@@ -280,3 +280,8 @@ def test_an_answer_that_mentions_the_end_of_thoughts_is_shown_whole(tmp_path):
     answer = "Use port 4711, and split at </think> there."
     chats = [{"messages": [said("assistant", thoughts + answer)]} for thoughts in ["", "<think>Hm</think>", "Hm\n</think>\n\n"]]
     assert [*map(spell, ours(model, chats))] == [f"[assistant]{answer}"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-a-joined-float-has-no-exponent.md")
+def test_a_float_that_is_joined_to_a_text_is_written_as_python_does(tmp_path):
+    assert_same(write_model(tmp_path, "{{ messages[0].content ~ 0.00000025 }}"), {"joined": {"messages": [ASK]}})

@@ -2,12 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 52
+## Open: 54
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
+- [A prompt whose peer slows down has neither a token nor a refusal in 30 s](admission-a-slowed-prompt-is-not-refused.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [`busy` can name blocks that have room](admission-busy-names-blocks-that-have-room.md)
 - [After a loss, a session can find no place on the holders that are left](admission-no-place-on-the-holders-that-are-left.md)
@@ -46,6 +47,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [A hole stays open beside a pinned peer, although the free peers could close it](placement-a-hole-stays-beside-a-pinned-peer.md)
+- [A float that a template joins with `~` has no exponent](prompts-a-joined-float-has-no-exponent.md)
 - [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)

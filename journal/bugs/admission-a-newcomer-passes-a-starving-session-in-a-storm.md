@@ -5,7 +5,7 @@
 **How it showed.** The fuzzer: seeds 620443 and 621401 with `--drafts --real-transport --patient`, and 630029 with `--drafts --liars --where-possible
 --patient`.
 
-**Found by** the fuzzer, and by `flapping`.
+**Found by** the fuzzer, and by `flapping`. Of 7,500 further seeds with `--liars --where-possible`, 800381 and 800894 show it, and with `--drafts --patient` 820487, 820610, 820786 and 820861. None of those was traced.
 
 **Cause.** In the first two, room was ample, and a verified prompt waited for a second holder. When one came, all clients raced for it, and a newer prompt led by under a second. That is [P9a3](p9a3-a-verified-prompt-is-passed.md).
 In `flapping`, and after a holder's return, it is probably [K13](k13-starving-on-its-word-alone.md): a session that is slow to replay has been passed by up to 15 s.

@@ -82,7 +82,9 @@ fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_an_idle_one_
 #[should_panic(expected = "a prefill was begun in vain")]
 fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
     let seeds = [592, 2027, 2540, 2944, 3224, 3386, 3917, 8001, 8002, 9004, 9739, 611643];
-    let failures = fuzz::run(seeds, &fuzz::Options::default()).unwrap().failures;
+    let mut failures = fuzz::run(seeds, &fuzz::Options::default()).unwrap().failures;
+    let real = fuzz::Options { drafts: true, real_transport: true, patient: true, ..Default::default() };
+    failures.extend(fuzz::run([620828], &real).unwrap().failures);
     let mut problems = failures.iter().flat_map(|failure| &failure.problems);
     assert!(problems.all(|it| it.symptom != Symptom::NeedlessRefusal), "a prefill was begun in vain");
     for history in runs(include_str!("worlds/replays-pass-a-prefill.toml")).map(Run::finish) {
@@ -113,5 +115,14 @@ fn a_slow_swarm_whose_spans_overlap_serves_most_of_a_light_load() {
 fn an_idle_swarm_serves_a_new_client_whose_only_holders_are_six_seconds_away() {
     for run in runs(include_str!("worlds/far-holders.toml")) {
         run.must_not(Breach::Refusals, "an idle swarm refused");
+    }
+}
+
+// Known issue: journal/bugs/admission-a-slowed-prompt-is-not-refused.md
+#[test]
+#[should_panic(expected = "neither a token nor a refusal came in time")]
+fn a_lone_prompt_of_six_seconds_that_is_held_up_has_a_token_or_a_refusal_in_thirty() {
+    for run in runs(include_str!("../worlds/slow-prefill.toml")) {
+        run.must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
     }
 }
