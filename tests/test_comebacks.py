@@ -212,6 +212,44 @@ def a_founder_announces_her_global_address_and_not_her_unique_local_one(world):
         assert founder.latest("listening")["address"].startswith("/ip6/2001:db8::5/")
 
 
+def as_of_the_last_release(data):
+    pin = json.loads((data / "swarm.json").read_text())
+    del pin["is_own_key"]
+    (data / "swarm.json").write_text(json.dumps(pin))
+
+
+def a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade(world):
+    invitation = started(world, world.internet.server(), f"serve --invite --model {MODEL}").latest("invitation")["invitation"]
+    ben, data = world.internet.server(), world.folder / "ben"
+    again = f"serve --invite --data {data}"
+    stop(started(world, ben, f"{again} --model {MODEL}"))
+    stop(started(world, ben, f"{again} {invitation}"))
+    as_of_the_last_release(data)
+    assert world.type(ben, again).child.wait(PATIENCE) == 2
+    (data / "swarm.key").unlink()
+    started(world, ben, f"{again} {invitation}")
+
+
+def passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend):
+    ada, data = world.internet.server(), world.folder / "ada"
+    found = f"serve --invite --model {MODEL} --data {data}"
+    founder = started(world, ada, found)
+    old = founder.latest("invitation")["invitation"]
+    if came_back_by_a_friend:
+        old = started(world, world.internet.server(), f"serve --invite {old}").latest("invitation")["invitation"]
+    stop(founder)
+    stop(started(world, ada, f"{found} {old}"))
+    as_of_the_last_release(data)
+    (data / "swarm.key").unlink()
+    founder = world.type(ada, f"{found} {old}")
+    until(lambda: founder.events("invitation") or "nobody would be shut out" in founder.said())
+    return bool(founder.events("invitation"))
+
+
+def a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade(world):
+    assert not passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend=False)
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -227,6 +265,8 @@ STORIES = [
     a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
     data_alone_looks_an_announced_name_up_again,
     a_founder_announces_her_global_address_and_not_her_unique_local_one,
+    a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade,
+    a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade,
 ]
 
 

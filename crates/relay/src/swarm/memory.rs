@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
 use relay_net::{Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name};
-use relay_protocol::PeerState;
+use relay_protocol::{NodeId, PeerState};
 
 use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
@@ -291,6 +291,14 @@ impl Memory {
     /// Whether it last ran in a swarm that it joined by no node.
     pub fn has_founded(&self) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.join.is_empty())
+    }
+
+    /// Whether it was last told to join by that `node`.
+    pub fn was_to_join(&self, node: NodeId) -> bool {
+        self.pin
+            .iter()
+            .flat_map(|pin| parsed::<JoinTarget>(&pin.join))
+            .any(|target| target.id() == Some(node))
     }
 
     /// The `--listen` that it last ran with.
