@@ -12,4 +12,4 @@
 
 **Test.** `test_a_peer_with_a_full_disk_comes_back_to_its_blocks_though_it_could_now_hold_more` and `test_a_peer_with_a_full_disk_takes_its_swarm_s_new_key` in `tests/test_lasting_weights.py`.
 
-**Cost.** The peer keeps the shorter span until it is started again.
+**Cost.** The peer keeps the shorter span until it [grows back](placement-a-peer-shrinks-for-good.md).

@@ -77,7 +77,7 @@ impl Disk {
     }
 }
 
-fn spans(len: u16, blocks: u16) -> impl Iterator<Item = Span> {
+pub(super) fn spans(len: u16, blocks: u16) -> impl Iterator<Item = Span> {
     let len = len.min(blocks);
     (0..=blocks - len).map(move |start| Span::new(start, start + len))
 }

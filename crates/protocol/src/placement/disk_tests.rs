@@ -145,3 +145,21 @@ fn a_sole_holder_whose_disk_fills_in_a_slide_slides_back_and_serves_throughout()
         swarm.served(peer) == Span::new(2, 6)
     });
 }
+
+#[test]
+fn a_peer_that_has_shrunk_on_a_full_disk_grows_back_and_serves_throughout() {
+    let (mut swarm, stored) = (Swarm::new(8, 1), Span::new(2, 5));
+    let peer = swarm.add_with_disk(3, 2..5);
+    swarm.run_until(|swarm| swarm.served(peer) == stored);
+    swarm.kill(peer);
+    swarm.disk(peer).is_full = true;
+    restart(&mut swarm, peer, 8);
+    swarm.run_for(400.0);
+    assert_eq!((swarm.served(peer), swarm.disk(peer).fetches), (stored, 4));
+    assert_eq!(swarm.with_member(peer, |member, _| member.advert().next), None);
+    swarm.disk(peer).is_full = false;
+    swarm.run_until(|swarm| {
+        assert!(swarm.served(peer).covers(stored));
+        swarm.served(peer) == Span::new(0, 8)
+    });
+}
