@@ -250,6 +250,17 @@ def a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgr
     assert not passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend=False)
 
 
+def a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address(world):
+    ada = world.internet.server()
+    found = f"serve --model {MODEL} --data {world.folder}/ada"
+    stop(started(world, ada, f"{found} --listen 127.0.0.1:4001"))
+    stop(founder := started(world, ada, f"{found} --invite"))
+    assert ada.public_ip in founder.latest("listening")["address"]
+    stop(started(world, ada, f"{found} --invite --listen {ada.public_ip}:4001"))
+    world.internet.renumber(ada)
+    assert is_answered(world, world.internet.server(), started(world, ada, f"{found} --invite").latest("invitation")["invitation"])
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -267,6 +278,7 @@ STORIES = [
     a_founder_announces_her_global_address_and_not_her_unique_local_one,
     a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade,
     a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade,
+    a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address,
 ]
 
 

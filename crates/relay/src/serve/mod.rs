@@ -126,7 +126,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent && data.is_none() {
         memory = Memory::default();
     }
-    let is_recalled = args.data.is_some() && memory.listen().is_some();
+    let is_recalled = args.data.is_some() && place::suits_invitation(&swarm, &memory);
     let usual = (founds_by_invitation && !is_recalled).then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into());
     let listen = args.listen.or(usual);
     let place = Place::new(listen, args.announce.as_ref(), &swarm, &memory);

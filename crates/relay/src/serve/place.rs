@@ -75,6 +75,13 @@ impl Place {
     }
 }
 
+/// Whether a founder who invites has a saved `--listen` to go back to. One who names her model, or who had no private swarm,
+/// may be founding anew, and goes back only to a place where a friend could call her.
+pub fn suits_invitation(swarm: &Swarm, memory: &Memory) -> bool {
+    let is_restart = !swarm.has_named_model() && memory.founded_privately().is_some();
+    memory.listen().is_some_and(|last| is_restart || !last.ip().is_loopback() && !is_missing(last.ip()))
+}
+
 /// Nothing is opened to the network unless the swarm is out there, and must be able to dial back.
 pub fn default_socket(join: &[JoinAddress]) -> SocketAddr {
     let mut sockets = join.iter().filter_map(|join| join.0.address.0.parse::<SocketAddr>().ok());
