@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import MODEL, PATIENCE, reference, until
@@ -261,6 +262,29 @@ def a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_addres
     assert is_answered(world, world.internet.server(), started(world, ada, f"{found} --invite").latest("invitation")["invitation"])
 
 
+def a_founder_prefers_her_network_to_docker_s_bridge_though_a_container_has_called_first(world):
+    ada, container = world.internet.machine(), world.internet.machine()
+    ada.public_ip, container.public_ip = "10.1.0.200", "172.17.0.2"
+    ada.plug(container, "docker0", "172.17.0.1", container.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    assert is_answered(world, container, founder.latest("invitation")["invitation"])
+    world.internet.core.plug(ada, "late", "10.0.0.1", ada.public_ip)
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+    stop(founder)
+    assert ada.public_ip in started(world, ada, f"serve --invite --model {MODEL}").latest("listening")["address"]
+
+
+def a_founder_on_a_switch_stays_there_when_she_tethers_a_phone(world):
+    ada, ben = world.internet.neighbours(2)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    world.internet.core.ip(f"link add name phone type veth peer name usb0 netns {ada.keeper.pid}", "link set phone up")
+    ada.ip("address add 172.20.10.2/28 dev usb0", "link set usb0 up", "route add default via 172.20.10.1")
+    time.sleep(3)
+    assert "address has changed" not in founder.said()
+    assert is_answered(world, ben, founder.latest("invitation")["invitation"])
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -279,6 +303,8 @@ STORIES = [
     a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade,
     a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade,
     a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address,
+    a_founder_prefers_her_network_to_docker_s_bridge_though_a_container_has_called_first,
+    a_founder_on_a_switch_stays_there_when_she_tethers_a_phone,
 ]
 
 

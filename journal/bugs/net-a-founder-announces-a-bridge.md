@@ -8,7 +8,7 @@
 
 **Cause.** Only loopback and link-local addresses counted as having no network.
 
-**Fix.** A founder that starts with no default route takes that route's address when it comes, unless another machine has called it by then. The invitation is printed again at every change of address.
+**Fix.** A founder on such a bridge takes the first other address that comes. Following the default route [was wrong](net-a-founder-follows-the-default-route.md). The invitation is printed again at every change of address.
 
 **Test.** `a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers` in `tests/test_comebacks.py`.
 

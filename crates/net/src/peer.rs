@@ -21,7 +21,7 @@ use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, OnLoopback, SHUTDOWN_GRACE};
 use crate::reach::{
-    AddressWatch, Reachability, RelayedPeer, Scope, probe, scope, start_detours, start_relaying,
+    AddressWatch, Reachability, RelayedPeer, Scope, is_inward, probe, scope, start_detours, start_relaying,
 };
 use crate::wakeups::Wakeups;
 use crate::weights::{Seeder, watch_stored};
@@ -325,15 +325,19 @@ async fn run(
 }
 
 /// Says where it can be dialed. Of all interfaces, that is the first address that reaches beyond its own link.
-/// In IPv6 a global one goes first.
+/// In IPv6 a global one goes first, and a bridge for containers goes last.
 pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
     drop(TcpListener::bind(socket)?);
     swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
     let mut best: Option<SocketAddr> = None;
-    let reach = |at: SocketAddr| (scope(at.ip()), !matches!(at.ip(), IpAddr::V6(ip) if ip.is_unique_local()));
+    let reach = |at: SocketAddr| {
+        (scope(at.ip()), !is_inward(at.ip()), !matches!(at.ip(), IpAddr::V6(ip) if ip.is_unique_local()))
+    };
     let search = async {
-        while best.is_none_or(|best| socket.ip().is_unspecified() && reach(best) < (Scope::Network, true)) {
+        while best
+            .is_none_or(|best| socket.ip().is_unspecified() && reach(best) < (Scope::Network, true, true))
+        {
             if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
                 best = socket_of(&address)
                     .filter(|new| best.is_none_or(|old| reach(old) < reach(*new)))

@@ -5,6 +5,7 @@
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
 //!
 //! A peer that has started before its network has only loopback to announce, and takes the first address that its machine gets.
+//! So does a founder that has only a bridge for containers.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
@@ -14,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::late_route::LateRoute;
+use super::interfaces::is_inward;
 use super::probe::{Verdict, is_heard, is_own, is_private_ip, verdict};
 use crate::{JoinAddress, NodeOptions};
 
@@ -54,8 +55,6 @@ pub struct AddressWatch {
     told: Option<SocketAddr>,
     /// The address that has just come, to a machine that had none.
     first: Option<SocketAddr>,
-    /// Of a founder, until another machine has called it.
-    late_route: Option<LateRoute>,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
@@ -86,7 +85,6 @@ impl AddressWatch {
         is_given: bool,
     ) -> AddressWatch {
         AddressWatch {
-            late_route: (options.is_founder() && !is_given).then(|| LateRoute::awaited(announced)).flatten(),
             options,
             bound: if is_local(announced) { announced } else { (bound.ip(), announced.port()).into() },
             announced: Some(announced),
@@ -109,11 +107,13 @@ impl AddressWatch {
     }
 
     pub fn on_new_address(&mut self, at: SocketAddr) {
-        let had_none = !self.is_given && self.announced.is_some_and(|old| scope(old.ip()) < scope(at.ip()));
-        if had_none && self.first.is_none_or(|first| scope(first.ip()) < scope(at.ip())) {
+        // Any other peer is on a bridge because its swarm has reached it there.
+        let is_founder = self.options.is_founder();
+        let reach = |at: SocketAddr| (scope(at.ip()), !(is_founder && is_inward(at.ip())));
+        let had_none = !self.is_given && self.announced.is_some_and(|old| reach(old) < reach(at));
+        if had_none && self.first.is_none_or(|first| reach(first) < reach(at)) {
             self.first = Some(at);
         }
-        self.late_route.iter_mut().for_each(|route| route.on_new_address(at));
         self.on_interfaces_changed();
     }
 
@@ -143,7 +143,6 @@ impl AddressWatch {
         if from.ip().to_canonical().is_loopback() || from.ip() == to.ip() {
             return;
         }
-        self.late_route = None;
         if !is_private_ip(from.ip()) {
             self.sees_outside_callers = true;
         } else if self.was_public && self.sees_outside_callers {
@@ -159,16 +158,10 @@ impl AddressWatch {
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
     ) -> Poll<Move> {
-        if let Some(at) = self.late_route.as_mut().filter(|_| !self.is_given).and_then(LateRoute::look) {
-            (self.late_route, self.first) = (None, Some(at).filter(|&at| Some(at) != self.announced));
-        }
         if let to @ Some(at) = self.first {
             let from = self.announced;
-            *self = AddressWatch {
-                told: self.told,
-                late_route: self.late_route.take(),
-                ..AddressWatch::new(self.options.clone(), at, at, false)
-            };
+            *self =
+                AddressWatch { told: self.told, ..AddressWatch::new(self.options.clone(), at, at, false) };
             self.on_interfaces_changed();
             return Poll::Ready(Move { from, to });
         }
