@@ -168,7 +168,10 @@ server.serve_forever()
 """
 
 
-@pytest.mark.parametrize("variables", ["", "no_proxy= http_proxy=socks5://127.0.0.1:8080 RELAY_GATEWAY=http://192.0.2.1"], ids=["direct", "socks"])
+BY_SOCKS = "no_proxy= http_proxy=socks5://{}127.0.0.1:8080 RELAY_GATEWAY=http://192.0.2.1"
+
+
+@pytest.mark.parametrize("variables", ["", BY_SOCKS.format(""), BY_SOCKS.format("user:@")], ids=["direct", "socks", "empty-password"])
 def test_a_batch_asks_again_when_the_gateway_s_machine_has_forgotten_its_connection(tmp_path, request, variables):
     """A socket that is closed while under repair sends nothing, like one that loses its power."""
     if reason := internet.why_not():

@@ -42,7 +42,7 @@ pub fn agent(
     Agent::with_parts(configure(config).build(), connector, resolver)
 }
 
-/// The proxy that the environment names for the scheme of `url`. This machine is always called directly.
+/// The proxy that the environment names for the scheme of `url`. Loopback is always called directly.
 pub fn proxy_for(url: &Url) -> Option<Proxy> {
     let is_loopback = match url.host()? {
         Host::Domain(name) => name.trim_end_matches('.').rsplit('.').next() == Some("localhost"),

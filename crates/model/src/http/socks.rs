@@ -27,7 +27,9 @@ pub fn open_tunnel(stream: &TcpStream, proxy: &Proxy, request: &ConnectionDetail
             None => (host, port).into_target_addr()?,
         };
         let socket = Compat::new(AllowStdIo::new(stream));
-        match (proxy.protocol(), proxy.username().zip(proxy.password())) {
+        // SOCKS5 has no way to send an empty name or password.
+        let login = proxy.username().zip(proxy.password());
+        match (proxy.protocol(), login.filter(|(user, password)| !user.is_empty() && !password.is_empty())) {
             (Socks4 | Socks4A, _) => Socks4Stream::connect_with_socket(socket, target).await.map(drop),
             (_, None) => Socks5Stream::connect_with_socket(socket, target).await.map(drop),
             (_, Some((user, password))) => {
