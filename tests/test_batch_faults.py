@@ -200,13 +200,17 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
 
 
-def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path):
+PROXIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/proxy-sees-requests-to-this-machine-s-other-names.md")
+
+
+@pytest.mark.parametrize("name", ["box", pytest.param("box.home.test", marks=PROXIED)])
+def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path, name):
     if reason := internet.why_not():
         pytest.skip(f"no namespaces: {reason}")
     write_requests(tmp_path, 1, 1, 1)
     server.permits.release()
-    (tmp_path / "hosts").write_text("127.0.0.1 box\n")
-    script = f'hostname box && mount --bind hosts /etc/hosts && exec "$0" batch in out --gateway http://box:{server.server_port}'
+    (tmp_path / "hosts").write_text("127.0.0.1 box.home.test box\n")
+    script = f'hostname box && mount --bind hosts /etc/hosts && exec "$0" batch in out --gateway http://{name}:{server.server_port}'
     command = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c", script, RELAY]
     subprocess.run(command, cwd=tmp_path, env={**ENVIRONMENT, "http_proxy": server.url}, check=True)
     assert server.seen[0] == "/v1/models"

@@ -17,6 +17,10 @@ print(web.urlopen(sys.argv[1] + "/v1/completions", b'{"prompt": [1], "temperatur
 """
 
 
+class Missed(Exception):
+    """What a known issue's story ends in."""
+
+
 def stop(command):
     command.child.kill()
     command.child.wait()
@@ -285,6 +289,33 @@ def a_founder_on_a_switch_stays_there_when_she_tethers_a_phone(world):
     assert is_answered(world, ben, founder.latest("invitation")["invitation"])
 
 
+def a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade(world):
+    if passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend=True):
+        raise Missed()
+
+
+def a_founder_takes_a_global_address_that_comes_after_her_unique_local_one(world):
+    ada = world.internet.server()
+    if "inet6" not in ada.run("ip", "address", "show", "lo"):
+        pytest.skip("the kernel has no IPv6")
+    ada.ip("address add fd00::5/64 dev up0 nodad")
+    founder = started(world, ada, f"serve --model {MODEL} --listen [::]:4001")
+    ada.ip("address add 2001:db8::5/64 dev up0 nodad")
+    time.sleep(5)
+    if "2001:db8::5" not in founder.said():
+        raise Missed()
+
+
+def a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: "by UPnP" in founder.said())
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    time.sleep(10)
+    if "192.168.0.77:4001" not in router.run("nft", "list chain inet filter prerouting_miniupnpd"):
+        raise Missed()
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -305,6 +336,18 @@ STORIES = [
     a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address,
     a_founder_prefers_her_network_to_docker_s_bridge_though_a_container_has_called_first,
     a_founder_on_a_switch_stays_there_when_she_tethers_a_phone,
+    pytest.param(
+        a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/invite-an-upgraded-founder-passes-for-a-member.md"),
+    ),
+    pytest.param(
+        a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-founder-keeps-her-first-network.md"),
+    ),
+    pytest.param(
+        a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/lan-a-secure-router-keeps-the-old-address.md"),
+    ),
 ]
 
 

@@ -98,3 +98,14 @@ def test_a_peer_with_a_full_disk_takes_its_swarm_s_new_key(world):
         peer.until("serving")
         peer.kill()
         fill(disk)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/weights-copies-of-a-file-are-only-written.md")
+def test_a_holder_s_old_copies_make_room_for_its_new_ones(world):
+    disk, model = world.disk(3.5), f"--model {world.folder}/model"
+    world.serve(world.folder / "whole", "--blocks 0..8").until("serving")
+    for blocks in ["2..4", "4..6"]:
+        holder = world.serve(disk, f"--blocks {blocks} {model}")
+        holder.until("serving")
+        holder.kill()
+    assert {"block-4", "block-5"} <= parts(disk).keys()
