@@ -8,7 +8,7 @@
 
 **Cause.** The note of a key's model was taken to show that the last run's key was the folder's own. It stays when the folder joins another swarm.
 
-**Fix.** The note counts only if the last run joined by no node, or by the folder's own identity.
+**Fix.** The note counts only if the last run joined by no node, or by its own address.
 
 **Test.** `a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade` in `tests/test_comebacks.py`.
 

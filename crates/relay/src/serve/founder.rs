@@ -121,13 +121,9 @@ pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
 /// only the note of a key's model shows that, since it outlasts the key. But it stays too when the folder joins another swarm.
 pub fn had_own_key(folder: &Path, memory: &Memory, model: &Label) -> bool {
     memory.had_own_key(model).unwrap_or_else(|| {
-        let is_own_invitation = || {
-            Identity::is_kept_in(folder)
-                && Identity::load_or_create(folder).is_ok_and(|own| memory.was_to_join(own.id()))
-        };
         folder.join(OWNER_FILE).is_file()
             && owner(folder).is_ok()
-            && (memory.has_founded() || is_own_invitation())
+            && (memory.has_founded() || memory.has_joined_itself())
     })
 }
 

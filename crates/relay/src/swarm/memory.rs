@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
 use relay_net::{Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name};
-use relay_protocol::{NodeId, PeerState};
+use relay_protocol::PeerState;
 
 use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
@@ -293,12 +293,9 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.join.is_empty())
     }
 
-    /// Whether it was last told to join by that `node`.
-    pub fn was_to_join(&self, node: NodeId) -> bool {
-        self.pin
-            .iter()
-            .flat_map(|pin| parsed::<JoinTarget>(&pin.join))
-            .any(|target| target.id() == Some(node))
+    /// Whether it last joined by its own address, as a founder does who has her invitation in `RELAY_JOIN`.
+    pub fn has_joined_itself(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.socket.is_some_and(|own| pin.join.contains(&own.to_string())))
     }
 
     /// The `--listen` that it last ran with.
