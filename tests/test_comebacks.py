@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import MODEL, PATIENCE, reference, until
@@ -14,6 +15,10 @@ COMPLETE = """
 import sys, urllib.request as web
 print(web.urlopen(sys.argv[1] + "/v1/completions", b'{"prompt": [1], "temperature": 0}').read())
 """
+
+
+class Missed(Exception):
+    """What a known issue's story ends in."""
 
 
 def stop(command):
@@ -212,6 +217,105 @@ def a_founder_announces_her_global_address_and_not_her_unique_local_one(world):
         assert founder.latest("listening")["address"].startswith("/ip6/2001:db8::5/")
 
 
+def as_of_the_last_release(data):
+    pin = json.loads((data / "swarm.json").read_text())
+    del pin["is_own_key"]
+    (data / "swarm.json").write_text(json.dumps(pin))
+
+
+def a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade(world):
+    invitation = started(world, world.internet.server(), f"serve --invite --model {MODEL}").latest("invitation")["invitation"]
+    ben, data = world.internet.server(), world.folder / "ben"
+    again = f"serve --invite --data {data}"
+    stop(started(world, ben, f"{again} --model {MODEL}"))
+    stop(started(world, ben, f"{again} {invitation}"))
+    as_of_the_last_release(data)
+    assert world.type(ben, again).child.wait(PATIENCE) == 2
+    (data / "swarm.key").unlink()
+    started(world, ben, f"{again} {invitation}")
+
+
+def passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend):
+    ada, data = world.internet.server(), world.folder / "ada"
+    found = f"serve --invite --model {MODEL} --data {data}"
+    founder = started(world, ada, found)
+    old = founder.latest("invitation")["invitation"]
+    if came_back_by_a_friend:
+        old = started(world, world.internet.server(), f"serve --invite {old}").latest("invitation")["invitation"]
+    stop(founder)
+    stop(started(world, ada, f"{found} {old}"))
+    as_of_the_last_release(data)
+    (data / "swarm.key").unlink()
+    founder = world.type(ada, f"{found} {old}")
+    until(lambda: founder.events("invitation") or "nobody would be shut out" in founder.said())
+    return bool(founder.events("invitation"))
+
+
+def a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade(world):
+    assert not passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend=False)
+
+
+def a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address(world):
+    ada = world.internet.server()
+    found = f"serve --model {MODEL} --data {world.folder}/ada"
+    stop(started(world, ada, f"{found} --listen 127.0.0.1:4001"))
+    stop(founder := started(world, ada, f"{found} --invite"))
+    assert ada.public_ip in founder.latest("listening")["address"]
+    stop(started(world, ada, f"{found} --invite --listen {ada.public_ip}:4001"))
+    world.internet.renumber(ada)
+    assert is_answered(world, world.internet.server(), started(world, ada, f"{found} --invite").latest("invitation")["invitation"])
+
+
+def a_founder_prefers_her_network_to_docker_s_bridge_though_a_container_has_called_first(world):
+    ada, container = world.internet.machine(), world.internet.machine()
+    ada.public_ip, container.public_ip = "10.1.0.200", "172.17.0.2"
+    ada.plug(container, "docker0", "172.17.0.1", container.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    assert is_answered(world, container, founder.latest("invitation")["invitation"])
+    world.internet.core.plug(ada, "late", "10.0.0.1", ada.public_ip)
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+    stop(founder)
+    assert ada.public_ip in started(world, ada, f"serve --invite --model {MODEL}").latest("listening")["address"]
+
+
+def a_founder_on_a_switch_stays_there_when_she_tethers_a_phone(world):
+    ada, ben = world.internet.neighbours(2)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    world.internet.core.ip(f"link add name phone type veth peer name usb0 netns {ada.keeper.pid}", "link set phone up")
+    ada.ip("address add 172.20.10.2/28 dev usb0", "link set usb0 up", "route add default via 172.20.10.1")
+    time.sleep(3)
+    assert "address has changed" not in founder.said()
+    assert is_answered(world, ben, founder.latest("invitation")["invitation"])
+
+
+def a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade(world):
+    if passes_on_a_deleted_key_after_an_upgrade(world, came_back_by_a_friend=True):
+        raise Missed()
+
+
+def a_founder_takes_a_global_address_that_comes_after_her_unique_local_one(world):
+    ada = world.internet.server()
+    if "inet6" not in ada.run("ip", "address", "show", "lo"):
+        pytest.skip("the kernel has no IPv6")
+    ada.ip("address add fd00::5/64 dev up0 nodad")
+    founder = started(world, ada, f"serve --model {MODEL} --listen [::]:4001")
+    ada.ip("address add 2001:db8::5/64 dev up0 nodad")
+    time.sleep(5)
+    if "2001:db8::5" not in founder.said():
+        raise Missed()
+
+
+def a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: "by UPnP" in founder.said())
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    time.sleep(10)
+    if "192.168.0.77:4001" not in router.run("nft", "list chain inet filter prerouting_miniupnpd"):
+        raise Missed()
+
+
 STORIES = [
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
@@ -227,6 +331,23 @@ STORIES = [
     a_founder_who_starts_before_her_network_does_not_stay_on_a_bridge_for_containers,
     data_alone_looks_an_announced_name_up_again,
     a_founder_announces_her_global_address_and_not_her_unique_local_one,
+    a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade,
+    a_founder_who_ran_with_her_own_invitation_is_still_the_founder_after_an_upgrade,
+    a_founder_who_names_her_model_invites_nobody_to_loopback_or_to_a_lost_address,
+    a_founder_prefers_her_network_to_docker_s_bridge_though_a_container_has_called_first,
+    a_founder_on_a_switch_stays_there_when_she_tethers_a_phone,
+    pytest.param(
+        a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/invite-an-upgraded-founder-passes-for-a-member.md"),
+    ),
+    pytest.param(
+        a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-founder-keeps-her-first-network.md"),
+    ),
+    pytest.param(
+        a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/lan-a-secure-router-keeps-the-old-address.md"),
+    ),
 ]
 
 

@@ -293,6 +293,11 @@ impl Memory {
         self.pin.as_ref().is_some_and(|pin| pin.join.is_empty())
     }
 
+    /// Whether it last joined by its own address, as a founder does who has her invitation in `RELAY_JOIN`.
+    pub fn has_joined_itself(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.socket.is_some_and(|own| pin.join.contains(&own.to_string())))
+    }
+
     /// The `--listen` that it last ran with.
     pub fn listen(&self) -> Option<SocketAddr> {
         self.pin.as_ref()?.listen
