@@ -101,3 +101,4 @@ It now allows twice the run's longest queue, so with shared cores a false route 
 `lossy` left the list at b4a7a10, where seeds 1 to 10 and 101 to 110 were clean. At 75f3700 `shared-cores` and `two-sites` each broke promises on one seed of ten, so they stay.
 The gate has since come to hold [each kind](bugs/ci-any-kind-in-place-of-another.md), [the share that is refused](bugs/ci-refusals-count-as-one.md) and
 [unfounded waits](bugs/ci-unfounded-waits-failed-nothing.md), and [a fix may cost pace](bugs/ci-no-fix-could-cost-pace.md).
+A listed scenario may now break [five more than its record](bugs/ci-a-count-could-double-in-silence.md), and no longer twice as many.

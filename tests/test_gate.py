@@ -46,9 +46,9 @@ def test_a_broken_promise_of_no_kind_fails_since_it_could_be_a_wrong_token(score
     assert judged(Result(Job("herd", "real", 1), scores)).failures
 
 
-def test_a_listed_scenario_fails_at_over_twice_its_count_plus_ten_and_false_routes_count():
-    assert not judged(run("herd", long_wait=30, silent_wait=20)).failures
-    assert judged(run("herd", long_wait=30, silent_wait=20, false_routes=1)).failures
+def test_a_listed_scenario_fails_at_over_its_count_plus_five_and_false_routes_count():
+    assert not judged(run("herd", long_wait=15, silent_wait=10)).failures
+    assert judged(run("herd", long_wait=15, silent_wait=10, false_routes=1)).failures
 
 
 def judged_by_kind(result, **kinds):
@@ -58,16 +58,34 @@ def judged_by_kind(result, **kinds):
 
 
 def test_a_listed_scenario_may_not_break_other_promises_in_place_of_its_own():
-    own = judged_by_kind(run("herd", long_wait=40), long_wait=20)
+    own = judged_by_kind(run("herd", long_wait=20), long_wait=20)
     assert not own.failures and not own.warnings
-    by_chance = judged_by_kind(run("herd", long_wait=42, uncovered=2, false_routes=1), long_wait=20)
+    by_chance = judged_by_kind(run("herd", long_wait=22, uncovered=2, false_routes=1), long_wait=20)
     assert not by_chance.failures and "2 long_wait, 2 uncovered, 1 false_route over" in by_chance.warnings[0]
     assert judged_by_kind(run("herd", uncovered=6), long_wait=20).failures
-    assert judged_by_kind(run("herd", long_wait=43, uncovered=3), long_wait=20).failures
+    assert judged_by_kind(run("herd", long_wait=23, uncovered=3), long_wait=20).failures
 
 
 def refusing(name, share, seed=1):
     return Result(Job(name, "real", seed), {"violations_by_kind": {"refusals": 1}, "refused_share": share})
+
+
+@pytest.mark.parametrize(
+    ("result", "warning"),
+    [
+        (run("herd", long_wait=15, overtaken=5), None),
+        (run("herd", long_wait=16), "1 long_wait over its record"),
+        (run("herd", long_wait=15, overtaken=6), "1 over its recorded 20"),
+        (refusing("herd", 0.08), None),
+        (refusing("herd", 0.081), "8.10%, over its recorded 8.00%"),
+    ],
+    ids=str,
+)
+def test_nothing_rises_above_its_record_in_silence(result, warning):
+    herd = Breaker(20, "why", {"long_wait": 15, "overtaken": 15, "refusals": 1}, refused_share=0.08)
+    rules.judge([result], Records({"herd": herd}, BEST), None, verdict := rules.Verdict())
+    assert not verdict.failures
+    assert [warning in line for line in verdict.warnings] == ([True] if warning else [])
 
 
 def test_a_run_that_breaks_refused_max_is_held_to_its_share():

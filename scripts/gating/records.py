@@ -24,16 +24,11 @@ class Breaker:
     # The largest share that a run has refused, of those that broke `refused_max`.
     refused_share: float = 0
 
-    @property
-    def limit(self):
-        """Runs are chaotic, so a run may break this many."""
-        return 2 * self.worst + 10
-
     def excess(self, kinds):
-        """What a run has broken beyond twice the record of each kind."""
+        """What a run has broken beyond the record of each kind."""
         if self.kinds is None:
             return {}
-        over = {kind: count - 2 * self.kinds.get(kind, 0) for kind, count in kinds.items()}
+        over = {kind: count - self.kinds.get(kind, 0) for kind, count in kinds.items()}
         return {kind: count for kind, count in over.items() if count > 0}
 
 

@@ -10,7 +10,7 @@ from .records import Breaker, Records
 
 # A wrong, repeated or missing token, which no list excuses. A session that fails is missing the rest of its tokens.
 FATAL_KINDS = ["wrong_token", "out_of_order", "failed"]
-# A run that breaks more than this, beyond what the list allows it of each kind, is no accident.
+# A run that breaks more than this, beyond its record in all or beyond those of the kinds, is no accident.
 MOST_BY_CHANCE = 5
 # A broken `refused_max` counts as one promise, however many were refused. So the share is held too: to this many times the
 # recorded one, and this much more, which is two or three sessions of a small run.
@@ -73,8 +73,11 @@ def judge(results, recorded, run_further, verdict):
         breaker = recorded.breakers.get(result.job.scenario)
         if why := _why_it_fails(result, breaker):
             verdict.failures.append(f"{result}, {why}\n  {result.job.command()}")
-        elif breaker and (excess := breaker.excess(result.kinds)):
-            verdict.warnings.append(f"{result}, which is {in_words(excess)} over twice its record\n  {result.job.command()}")
+        elif breaker and (rise := _rise(result, breaker)):
+            verdict.warnings.append(f"{result}, {rise}\n  {result.job.command()}")
+        elif breaker and result.refused_share > breaker.refused_share:
+            shares = f"{result.refused_share:.2%}, over its recorded {breaker.refused_share:.2%}"
+            verdict.warnings.append(f"{result}, and refused {shares}\n  {result.job.command()}")
         elif result.broken and not breaker:
             in_doubt.setdefault((result.job.scenario, result.job.variant), []).append(result)
     _judge_means(results, recorded.best, verdict)
@@ -106,13 +109,20 @@ def judge_void(results: list[Result], verdict: Verdict) -> None:
     verdict.failures += [f"{it}, {why}\n  {it.job.command()}" for it in results if (why := why_it_is_void(it))]
 
 
+def _rise(result: Result, breaker: Breaker, allowed: int = 0) -> str | None:
+    """How a run has broken more than its record, by kind or in all, if it is more than `allowed` more."""
+    if sum((excess := breaker.excess(result.kinds)).values()) > allowed:
+        return f"which is {in_words(excess)} over its record"
+    if result.broken > breaker.worst + allowed:
+        return f"which is {result.broken - breaker.worst} over its recorded {breaker.worst}"
+    return None
+
+
 def _why_it_fails(result, breaker):
     if why := why_it_is_void(result):
         return why
-    if breaker and result.broken > breaker.limit:
-        return f"over twice its recorded {breaker.worst} plus 10"
-    if breaker and sum((excess := breaker.excess(result.kinds)).values()) > MOST_BY_CHANCE:
-        return f"which is {in_words(excess)} over twice its record, and only {MOST_BY_CHANCE} can be chance"
+    if breaker and (rise := _rise(result, breaker, MOST_BY_CHANCE)):
+        return f"{rise}, and only {MOST_BY_CHANCE} can be chance"
     most_refused = REFUSED_TIMES * (breaker.refused_share if breaker else 0) + REFUSED_MORE
     if result.refused_share > most_refused:
         return f"and refused {result.refused_share:.1%}, which is over its `refused_max` and over {most_refused:.1%}"

@@ -39,7 +39,7 @@ def of_comparison(titles: list[str], rows: list[list[str]]) -> str:
 
 def _most(breaker):
     """What a run may break in all, if it keeps to the recorded kinds."""
-    return breaker.limit if breaker.kinds is None else min(breaker.limit, 2 * sum(breaker.kinds.values()) + MOST_BY_CHANCE)
+    return MOST_BY_CHANCE + (breaker.worst if breaker.kinds is None else min(breaker.worst, sum(breaker.kinds.values())))
 
 
 def of_verdict(verdict):
