@@ -1,6 +1,7 @@
 """A public swarm verifies by default, through every interface. Each story has network namespaces of its own."""
 
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from world import Command, all_at_once, check, flow
 
 ROOT = Path(__file__).parents[1]
 POST = "import sys, urllib.request as web; print(web.urlopen(sys.argv[1], sys.stdin.buffer.read()).read().decode())"
+GET = "import sys, urllib.request as web; print(web.urlopen(sys.argv[1]).read().decode())"
 DASHBOARD = """
 import sys
 sys.path.insert(0, sys.argv[2])
@@ -83,6 +85,11 @@ def start_liar(world, user, blocks):
     return liar.latest("listening")["peer"]
 
 
+def tokens_delivered(gateway):
+    metrics = gateway.machine.run(sys.executable, "-c", GET, gateway.latest("ready")["http"] + "/metrics")
+    return int(re.search(r"^relay_gateway_tokens_total (\d+)", metrics, re.MULTILINE)[1])
+
+
 def a_liar_in_the_route_changes_an_answer_only_with_no_verify(world):
     # Wrong rounding seldom changes a token, even in so many blocks. It always changes the digest.
     user = found(world, model="seeded:96")
@@ -92,15 +99,31 @@ def a_liar_in_the_route_changes_an_answer_only_with_no_verify(world):
     honest = [world.type(world.internet.server(), f"serve --blocks 0..96 --step-ms 0.2 {world.flags}") for _ in range(2)]
     world.until_served(user, honest)
 
-    fooled = Answer(gateway_on(world, user, "--no-verify"), max_tokens=400)
-    assert liar in fooled.first_route() and not fooled.is_exact
+    # A session whose first peer is late tries another, and may so escape the liar. The honest ones are paused until it is too late for that.
+    lax = gateway_on(world, user, "--no-verify")
+    lax.latest("ready")
+    for peer in honest:
+        peer.child.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(Answer, lax, max_tokens=400)
+        until(lambda: asked.done() or tokens_delivered(lax) >= 20)
+        for peer in honest:
+            peer.child.send_signal(signal.SIGCONT)
+    fooled = asked.result()
+    assert len(fooled.tokens) >= 20 and not fooled.is_exact and not fooled.events("witness") and not fooled.events("unverified")
     assert fooled.tokens == alone.tokens[: len(fooled.tokens)]
     # If it happens to replay its tokens on an honest peer, an ordinary session learns too late that it was lied to.
     assert not fooled.error or "not to be trusted" in fooled.error["message"]
-    answer = Answer(gateway_on(world, user), max_tokens=400)
-    assert liar in answer.first_route() and answer.is_exact and not answer.unverified
-    # A session that waits for holders lets a liar take the test again, and so may name it twice.
-    assert {event["peer"] for event in answer.events("liar")} == {liar}
+    world.until_served(user, honest)
+
+    def a_verified_answer_begins_on_the_liar_and_names_it():
+        """The planner prices a peer by its measured speed, so on a busy machine it may pass the liar over."""
+        answer = Answer(gateway_on(world, user), max_tokens=400)
+        named = {event["peer"] for event in answer.events("liar")}
+        assert answer.is_exact and not answer.unverified and named <= {liar}
+        return named and liar in answer.first_route()
+
+    until(a_verified_answer_begins_on_the_liar_and_names_it, within=3 * PATIENCE)
 
 
 def a_swarm_is_public_also_to_those_who_join_it_on_loopback(world):
