@@ -2,6 +2,7 @@
 
 import json
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MODEL, PATIENCE, reference, until
@@ -9,6 +10,7 @@ from internet import AT_HOME
 from test_friends import CLAIMED, home_whose_router_forwards
 from world import all_at_once
 
+SETTINGS = ["", "--no-verify"]
 COMPLETE = """
 import sys, urllib.request as web
 print(web.urlopen(sys.argv[1] + "/v1/completions", b'{"prompt": [1], "temperature": 0}').read())
@@ -27,9 +29,14 @@ def started(world, machine, args):
 
 
 def is_answered(world, machine, way_in):
-    """A verified answer would first wait for a founder's old identity to come back."""
-    session = world.type(machine, f"generate --no-verify --join {way_in} --ids 1 --max-tokens 4 --temperature 0")
-    return session.end()["digest"] == reference([1], 4)["digest"]
+    sessions = [world.type(machine, f"generate {flags} --join {way_in} --ids 1 --max-tokens 4 --temperature 0") for flags in SETTINGS]
+    return all(session.end()["digest"] == reference([1], 4)["digest"] for session in sessions)
+
+
+def all_complete(machine, urls):
+    with ThreadPoolExecutor() as pool:
+        answers = pool.map(lambda url: machine.run(sys.executable, "-c", COMPLETE, url), urls)
+    return all(reference([1], 16)["digest"] in answer for answer in answers)
 
 
 def connect(machine):
@@ -125,12 +132,12 @@ def so_does_a_gateway_that_knows_nobody_else(world):
     ada, ben = world.internet.server(), world.internet.server()
     found = f"serve --model {MODEL} --listen 0.0.0.0:4001"
     founder = started(world, ada, found)
-    url = world.type(ben, f"gateway --no-verify --join {ada.public_ip}:4001").latest("ready")["http"]
-    assert reference([1], 16)["digest"] in ben.run(sys.executable, "-c", COMPLETE, url)
+    urls = [world.type(ben, f"gateway {flags} --http 127.0.0.1:0 --join {ada.public_ip}:4001").latest("ready")["http"] for flags in SETTINGS]
+    assert all_complete(ben, urls)
     founder.child.terminate()
     founder.end()
     started(world, ada, found)
-    assert reference([1], 16)["digest"] in ben.run(sys.executable, "-c", COMPLETE, url)
+    assert all_complete(ben, urls)
 
 
 def a_founder_who_has_come_back_by_a_friend_s_invitation_can_still_make_a_new_key(world):

@@ -50,8 +50,10 @@ def test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three(swarm):
     for prompt in prompts:
         gateway.post(prompt=prompt, max_tokens=2, verify=False).read()
     running = [lines for prompt in prompts if (lines := begin(gateway, prompt + [99] * 22, 300))]
+    repairs = gateway.metric("gateway_repairs_total")
     peers[0].kill()
     expect_no_wait_for_room(running, 300)
+    assert gateway.metric("gateway_repairs_total") > repairs, "no answer met the fault"
 
 
 def test_an_answer_whose_gateway_was_paused_does_not_wait_for_a_newer_one(swarm):

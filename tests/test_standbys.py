@@ -31,7 +31,9 @@ def test_a_peer_that_is_back_from_a_crash_gets_a_standby(swarm, tmp_path):
     next(event for event in short if "choices" in event)
     peers[name].kill()
     killed = time.monotonic()
-    assert list(short)[-1]["choices"][0]["finish_reason"] == "length"
+    *rest, last = short
+    assert last["choices"][0]["finish_reason"] == "length"
+    assert any(event.get("event") == "route" for event in rest), "the answer must meet the fault"
     time.sleep(max(0, killed + 10 - time.monotonic()))
     peers[name] = serve(name)
     assert peers[name].peer == used

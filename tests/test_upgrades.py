@@ -106,11 +106,16 @@ def unmigrated(folder):
     return sum(file.read_bytes().startswith(b"[") for file in folder.glob("*.jsonl"))
 
 
-def test_stored_responses_are_whole_wherever_their_migration_is_killed(folder, quick, old, monkeypatch):
+def test_stored_responses_are_whole_wherever_their_migration_is_killed(folder, quick, old, monkeypatch, tmp_path_factory):
     """Each gateway is killed as soon as it is seen to make a file. Another reads a copy of what it has left."""
     (migrated, stored), reader, halfway = old, quick.gateway(), 0
     before, environment = on_disk(migrated), ENVIRONMENT | {"XDG_STATE_HOME": migrated.parent.parent}
-    while unmigrated(migrated):
+    original, attempts = shutil.copytree(migrated, tmp_path_factory.mktemp("original") / "responses"), 1
+    while unmigrated(migrated) or not halfway:
+        if not unmigrated(migrated):
+            assert (attempts := attempts + 1) <= 10, "no kill fell within the migration"
+            shutil.rmtree(migrated)
+            shutil.copytree(original, migrated)
         names, left = set(migrated.rglob("*")), unmigrated(migrated)
         command = [RELAY, "gateway", "--quiet", "--join", quick.join, "--http", "127.0.0.1:0"]
         with subprocess.Popen(command, env=environment) as victim:
@@ -124,7 +129,6 @@ def test_stored_responses_are_whole_wherever_their_migration_is_killed(folder, q
         shutil.rmtree(folder, ignore_errors=True)
         shutil.copytree(migrated, folder)
         expect_whole(reader, stored)
-    print(f"{halfway} kills fell within the migration")
     monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", environment["XDG_STATE_HOME"])
     expect_whole(quick.gateway(), stored)
     until(lambda: not any(migrated.rglob(".relay-draft-*")))
