@@ -2,6 +2,8 @@
 
 import copy
 
+from .room import size
+
 
 def forgeries(record):
     """Yields (promise, name, record) for copies of a clean record of the world `calm`, each spoilt in one way."""
@@ -86,6 +88,68 @@ def forgeries(record):
             if n is not first and n["spans"] and n["spans"][0][2] == 0:
                 n["spans"][0][2] = 1
 
+    def holders(r, lo):
+        return [n for n in r["nodes"] if n["spans"] and n["spans"][0][2] == lo]
+
+    def alone(r, s, times_its_size, lo=0):
+        """It is the only session, and the holders of four blocks have so much KV cache each."""
+        r["sessions"], s["id"] = [s], 0
+        for n in holders(r, lo):
+            n["cache"] = int(times_its_size * size(s))
+
+    def busy_with_room(r, times_its_size, lo):
+        refuse(s := pick(r), "busy")
+        s["message"], s["ask"]["max_tokens"] = "every holder of blocks 0..4 is full", 2000
+        alone(r, s, times_its_size, lo)
+
+    def wait_beside_a_shortage(r):
+        delay(s := pick(r), 12, (0.1, stall("capacity", [0, 4])))
+        alone(r, s, 0.1, lo=8)
+
+    def wait_after_a_shortage(r):
+        """The only large holder is cut off for the first second."""
+        delay(s := pick(r), 14, (0.1, stall("capacity", [0, 4])))
+        alone(r, s, 0.1)
+        large = next(n for n in holders(r, 0) if n["ended"] is None and n["fresh"])
+        large["cache"] = 65536
+        r["cuts"].append(dict(a=[large["host"]], b=None, t0=s["times"][9], t1=s["times"][9] + 1))
+
+    def fall_back(r, away):
+        """It names blocks 0..4 at its last token, 20 s late, while the `others` or the `survivor` have been cut off for 8 s."""
+        s = by_default(r, unverified_field=[[0, 4]])
+        s["notes"] = [n for n in s["notes"] if "chain" in n][:2]
+        route = s["notes"][0]["chain"]
+        delay(s, 20, (19, {"event": "unverified", "blocks": [[0, 4]]}), (19, {"event": "route", "chain": route}), index=len(s["tokens"]) - 1)
+        at, survivor = s["notes"][-1]["at"], route[0][0]
+        # The restart is undone, lest it take a holder away by chance.
+        for n in holders(r, 0):
+            n.update(ended=None, ended_by=None, exited=None)
+            n["spans"][0][1] = None
+        hosts = [n["host"] for n in holders(r, 0) if (n["peer"] == survivor) == (away == "survivor")]
+        r["cuts"].append(dict(a=hosts, b=None, t0=at - 8, t1=at))
+        return s, survivor, {"at": at - 10, "after": len(s["tokens"]) - 1}
+
+    def fall_back_on_the_absent(r):
+        _, survivor, _ = fall_back(r, "survivor")
+        third = next(n["peer"] for n in holders(r, 0) if n["peer"] != survivor)
+        for n in holders(r, 0):
+            if n["peer"] == third:
+                n["spans"][0][2:] = [4, 8]
+
+    def fall_back_on_a_liar(r, in_another=False):
+        s, survivor, earlier = fall_back(r, "others")
+        teller = next(it for it in r["sessions"] if it["client"] == s["client"] and (it is not s) == in_another)
+        teller["notes"].append({"event": "liar", "peer": survivor, **earlier})
+
+    def fall_back_in_a_dispute(r):
+        s, survivor, earlier = fall_back(r, "others")
+        r["lies"].append({"peer": survivor, "at": earlier["at"] - 1})
+        # Whether the other hops answer then must not depend on the restart either.
+        for n in s["notes"]:
+            if "chain" in n:
+                n["chain"] = n["chain"][:1]
+        s["notes"].append({**stall("capacity", [0, 4]), "lacks": "holder", **earlier})
+
     def departed_liar(r):
         s = pick(r)
         s["notes"].insert(0, {"event": "route", "chain": [["gone", 0, r["blocks"]]], "at": s["asked"], "after": 0})
@@ -111,6 +175,8 @@ def forgeries(record):
         ("3", "a wait of 11 s", lambda r: delay(pick(r), 11, (1, stall("repairing")))),
         ("B3", "a session that hangs", lambda r: pick(r).update(outcome=None, ended=None)),
         ("B3", "a wait under a false `capacity`", lambda r: delay(pick(r), 12, (0.1, stall("capacity", [0, 4])))),
+        ("B3", "a wait under `capacity` while only other blocks are short", wait_beside_a_shortage),
+        ("B3", "a wait under `capacity` that outlasts the shortage", wait_after_a_shortage),
         ("B4", "a silent wait", lambda r: delay(pick(r), 11)),
         ("B4", "starving beside newcomers", lambda r: delay(pick(r), 15, (1, stall("capacity", [0, 4])))),
         ("4", "a late notice", lambda r: delay(pick(r), 7, (6, stall("repairing")))),
@@ -123,6 +189,8 @@ def forgeries(record):
         ),
         ("5", "a hole called `repairing`", hole),
         ("6", "a false `busy`", lambda r: refuse(pick(r), "busy")),
+        ("6", "`busy` with room enough, though not ample", lambda r: busy_with_room(r, 0.7, 0)),
+        ("6", "`busy` while only other blocks are short", lambda r: busy_with_room(r, 0.1, 8)),
         ("6", "`busy` 11 s into a hole", lambda r: busy_in_hole(r, 11, "forged")),
         ("6", "`busy` for blocks with room, beside a hole", lambda r: busy_in_hole(r, 2, "blocks 8..12 are full")),
         ("6", "a false refusal for `no_holder`", lambda r: refuse(pick(r), "no_holder")),
@@ -185,6 +253,10 @@ def forgeries(record):
         ("85", "a notice that is taken back", lambda r: by_default(r, told=[[0, 4], [4, 8]], unverified_field=[[0, 8]])),
         ("85", "a refusal beside a sole holder", lambda r: (refuse(by_default(r), "no_holder"), sole_holder(r))),
         ("86", "a fallback beside a second holder", lambda r: by_default(r, told=[[0, 4]], unverified_field=[[0, 4]])),
+        ("86", "a fallback on the holder that was away", fall_back_on_the_absent),
+        ("86", "a fallback on a liar", fall_back_on_a_liar),
+        ("86", "a fallback on a liar that another session has named", lambda r: fall_back_on_a_liar(r, in_another=True)),
+        ("86", "a fallback in a dispute", fall_back_in_a_dispute),
         ("86", "a fallback under --verify", lambda r: pick(r, verify=True).update(unverified_field=[[0, 4]])),
         ("87", "a witness that was turned off", lambda r: pick(r, verify=True)["ask"].update(verify=False)),
         ("88", "KV cache of an ordinary session", lambda r: reuse(r, verify=False)),

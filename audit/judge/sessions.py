@@ -4,8 +4,10 @@ import bisect
 import re
 
 from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, STALE_S
-from .needs import is_verified, need_of
+from .needs import Json, Spells, is_verified, need_of
+from .room import cramped, why_busy
 from .spells import clip, closed, minus
+from .truth import Truth
 
 POSING = ("boast", "hijack")
 
@@ -149,15 +151,12 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
             hole = max([answered - a for a, b in holes if a < answered < b], default=0)
             # Beside a hole there is never ample room in all blocks, so only those that it names are looked at.
             named = re.search(r"blocks (\d+)\.\.(\d+)", s["message"])
-            blocks = tuple(map(int, named.groups())) if named and hole else None
-            v.hold(
-                "6",
-                not (truth.ample(s, answered, blocks) and truth.late(s["asked"] - 10, answered) < 0.1),
-                "`busy` with ample room",
-                s,
-                why,
-                held,
-            )
+            blocks = tuple(map(int, named.groups())) if named else (0, truth.n)
+            is_ample = truth.ample(s, answered, blocks if hole else None) and truth.late(s["asked"] - 10, answered) < 0.1
+            excuse = None if is_ample else why_busy(truth, s, range(*blocks))
+            v.hold("6", excuse, "`busy` with ample room" if is_ample else "`busy`, and nothing was short", s, why, held)
+            if excuse:
+                v.excuses[f"a refusal passed, as {excuse}"] += 1
             v.hold(
                 "6",
                 hole < RESUME_S + slack,
@@ -224,6 +223,15 @@ def under(s, lo, hi, index, reason, counts=lambda notice: True):
     return clip(found, lo, hi)
 
 
+def waits_for_room(truth: Truth, s: Json, lo: float, hi: float, index: int) -> Spells:
+    """The spells of a wait in which `capacity` named blocks whose KV caches were indeed short."""
+    found: Spells = []
+    for blocks in {tuple(n["blocks"]) for n in s["notes"] if n.get("reason") == "capacity"}:
+        for spell in under(s, lo, hi, index, "capacity", lambda n, blocks=blocks: "lacks" not in n and tuple(n["blocks"]) == blocks):
+            found += cramped(truth, s, range(*blocks), *spell)
+    return found
+
+
 def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
     """One wait of over 3 s between two tokens, or from the last one to the end."""
     slack, host, need = truth.slack_s + truth.late(lo, hi), s["host"], need_of(s)
@@ -269,8 +277,7 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         if b - a <= RESUME_S + slack + truth.allowance(s):
             v.checked["23" if need == 2 else "3"] += 1
             continue
-        for_room = under(s, lo, hi, index, "capacity", lambda notice: "lacks" not in notice)
-        excused = [] if truth.roomy(s, a, b) else clip(for_room, a, b)
+        excused = clip(waits_for_room(truth, s, lo, hi, index), a, b)
         if truth.story:
             excused = [part for spell in closed(truth.story["short"]) for part in clip(excused, *spell)]
         counted = lambda x, y: sum(q - p for p, q in minus([(x, y)], excused))
@@ -374,7 +381,7 @@ def judge_notices(v, truth, s, stop, asleep):
         elif n["reason"] == "capacity" and "lacks" in n:
             # A dispute takes a third holder to decide. Without one, only a verified session needs a second.
             is_disputed = any(lie["at"] < at for lie in truth.r.get("lies", []))
-            held = truth.held_for(s["host"], at, 3 if is_disputed else need_of(s), blocks)
+            held = truth.held_for(s["host"], at, 3 if is_disputed else 2, blocks)
             v.hold(
                 "5",
                 n["lacks"] == "holder"

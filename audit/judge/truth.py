@@ -200,11 +200,3 @@ class Truth:
                 ):
                     return False
         return True
-
-    def roomy(self, s, lo, hi):
-        """Whether the caches within reach could hold all admitted sessions at their full lengths, with a quarter to spare."""
-        return all(
-            sum(p["cache"] for p in holders) >= 1.25 * self.demand(t)[0]
-            for t in [lo + 0.01, (lo + hi) / 2, hi - 0.01]
-            for holders in self.view(s["host"], t)
-        )

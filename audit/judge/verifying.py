@@ -14,6 +14,7 @@ def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
         judge_witnesses(v, s)
         judge_telling(v, truth, s)
         judge_fallback(v, truth, s)
+        judge_survivors(v, truth, s)
     elif is_verified(s):
         v.hold("86", not unverified(s), "a session that asked to be verified fell back", s)
     elif s["tokens"] and s["via"] != "whole":
@@ -60,6 +61,57 @@ def judge_fallback(v: Verdict, truth: Truth, s: Json) -> None:
         v.hold("86", len(holders) < 2, "a block that has a second holder was served unverified", s, example)
 
 
+def judge_survivors(v: Verdict, truth: Truth, s: Json) -> None:
+    """A block's survivor computes it alone in the first chains after its naming. It must be undisputed, and all other holders away."""
+    for block in unverified(s):
+        notes = notices(s, "unverified", "route", "witness")
+        notes = notes[next((i for i, n in enumerate(notes) if block in blocks_in(n.get("blocks", []))), len(notes)) :]
+        chains = first_chains(notes)
+        survivors = {peer for n in chains for peer, *span in n["chain"] if block in range(*span)}
+        if len(survivors) != 1:
+            continue
+        at = notes[0]["at"]
+        lo, hi = at - STALE_S - truth.late(at - STALE_S, at), max(at, chains[0]["at"])
+        if truth.view(s["host"], at)[block] != truth.view(s["host"], hi)[block]:
+            # These chains answer a later fault.
+            continue
+        others, example = must_count(truth, block, lo, hi) - survivors, f"block {block} at {at:.1f}".format
+        are_away = all(was_away(truth, s["host"], it, block, lo, hi) for it in others)
+        v.hold("86", are_away, "a fallback that left out a holder which was not away", s, example)
+        v.hold("86", not (others and survivors & disputed(truth, s, at)), "a fallback on a holder that had lied or been in a dispute", s, example)
+
+
+def first_chains(notes: list[Json]) -> list[Json]:
+    """The first route, and its witness if it has one."""
+    for i, n in enumerate(notes):
+        if n["event"] == "route":
+            return [n, *(it for it in notes[i + 1 : i + 2] if it["event"] == "witness")]
+    return []
+
+
+def disputed(truth: Truth, s: Json, at: float) -> set[str]:
+    """The peers that its client had cause to doubt: by this session, or by another in the last ADVERT_S."""
+    found, slack = set(), truth.slack_s + truth.late(at - STALE_S, at)
+    for other in (it for it in truth.r["sessions"] if it["client"] == s["client"]):
+        lo, hi = (0, at) if other is s else (at - ADVERT_S + STALE_S, at - slack)
+        for n in (n for n in other["notes"] if lo <= n["at"] < hi):
+            if n["event"] == "liar":
+                found.add(n.get("peer"))
+            elif n.get("lacks") == "holder":
+                found |= parties(truth, other, n["at"])
+    return found
+
+
+def parties(truth: Truth, s: Json, at: float) -> set[str]:
+    """No notice tells of a dispute. A session is in one if it lacks a holder though both chains answer. These are its peers that had lied."""
+    chains = {n["event"]: n["chain"] for n in notices(s, "route", "witness") if n["at"] <= at}
+    hops = [hop for chain in chains.values() for hop in chain]
+    times = [max(0, at - STALE_S), *(t for t in truth.times if at - STALE_S < t <= at)]
+    if len(chains) < 2 or not all(any(p["peer"] == peer for p in truth.view(s["host"], t)[lo]) for peer, lo, _ in hops for t in times):
+        return set()
+    return {hop[0] for hop in hops} & {lie["peer"] for lie in truth.r.get("lies", []) if lie["at"] < at}
+
+
 def was_away(truth: Truth, host: str, peer: str, block: int, lo: float, hi: float) -> bool:
     """Whether at some time in between it had not served the block within this machine's reach for AWAY_S.
 
@@ -68,7 +120,7 @@ def was_away(truth: Truth, host: str, peer: str, block: int, lo: float, hi: floa
     seen = 0.0
     for t, after in pairwise([*(t for t in truth.times if t < hi), hi]):
         reached = {p["peer"] for p in truth.view(host, t)[block]}
-        if peer in (reached or served(truth, block, t, t)):
+        if peer in (reached or served(truth, block, t, t) & served(truth, block, after, after)):
             seen = after
         elif after >= lo and after - seen >= AWAY_S:
             return True
