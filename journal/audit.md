@@ -3,6 +3,26 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 9f09fc59, at a public swarm's defaults, seeds 1 to 5
+
+Four new worlds deal ordinary faults among honest peers, with no flags. In them **no token or digest was wrong.** All ran on dev builds, up to nine at once on two cores, so many were `SHORT OF CPU`.
+The last column is of a build with the later fixes of verifying. Seed 1 of the first had ten single faults and reached a world's limit of 225 s, so there are now eight.
+
+| world | before those fixes | with them |
+| --- | --- | --- |
+| `one_holder` | held on seeds 1 to 3 | held on 1 |
+| `two_holders` | held on 1 to 3 | held on 5. On 1 and 4, 86 broke beside a holder that is cut off for 2 s of every 3 |
+| `three_holders` | held on 1. On 2 and 3, six waits of up to 12.9 s (B3) | held on 2 |
+| `unequal` | on 1 and 2, 26 waits of up to 16.6 s (B3). On 1 also two `context_length_exceeded` for requests that fit the sound swarm (2), two `capacity` with ample room (5), and a session that gave up its witness though two blocks still had two holders (86) | on 2, eight waits of up to 16.1 s |
+
+- **`unequal`'s longest waits are under `capacity`,** while the large holder is away. They look like those of a small third holder that bars the fallback, but were not traced.
+- **The flapping holder is not settled.** TCP's back-off may leave a client's calls unanswered for 4 s although the link was up between, which 113 would allow. The judge sees only the link, and was not loosened.
+- `public:1` and `returning:1` showed K1b: 12 answers were wrong or failed, each after naming its liar's blocks as unverified. `public:1` also had two waits of up to 11.5 s, and a follow-up that reused nothing (88).
+- `sole`, `reloading`, `cramped`, `growth`, `unborn` and the eight older worlds of CI held under the stricter judge. The stories and the other worlds were not run with it.
+
+**Two checks were wrong.** `"lacks":"holder"` was called false if the answer later named the block as unverified, although the block had one holder: 22 times in `two_holders:1` and `three_holders:1`.
+It is now held to two holders, as the README says. And a sole holder that was killed counted as present for as long as nothing else changed, as if the client had been cut off.
+
 ## f9cb6766 and bba992c4, with drafts on by default, seeds 1401 to 1414
 
 The seeds were named beforehand: 1401 and 1402 for the new worlds' first runs; on bba992c4, 1403 with the default drafter and 1404 with `seeded:2`; on f9cb6766, 1411 and 1413 with the default, and 1412 and 1414 with `seeded:2`.

@@ -16,7 +16,7 @@ from reference import reference
 from world import World
 
 # Each adds to WORLDS.
-from . import commands, copies, cuts, departed, drafts, faults, hostile, intruders, promptness, public  # noqa: F401
+from . import commands, copies, cuts, defaults, departed, drafts, faults, hostile, intruders, promptness, public  # noqa: F401
 from . import requests, routers, scarcity, sharing, steering, stories, streams, uplinks, volunteers  # noqa: F401
 from .common import WORLDS
 
