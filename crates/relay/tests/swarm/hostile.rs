@@ -60,7 +60,7 @@ fn frame(body: &[u8]) -> Vec<u8> {
 
 fn hello(model: &str) -> Vec<u8> {
     let model: ModelInfo = Model::open(&model.parse().unwrap()).unwrap().info().clone();
-    frame(&postcard::to_stdvec(&(HELLO, Some(model), None::<()>)).unwrap())
+    frame(&postcard::to_stdvec(&(HELLO, Some(model), None::<()>, None::<u16>)).unwrap())
 }
 
 /// Shakes hands as any node would, writes `bytes`, and says whether `node` says bye or hangs up.
