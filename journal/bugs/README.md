@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 54
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -19,6 +19,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
 - [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
+- [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
@@ -34,7 +35,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
+- [A router in secure mode goes on forwarding to the machine's old address](lan-a-secure-router-keeps-the-old-address.md)
 - [One liar can falsify its shard in a listing](membership-one-liar-falsifies-a-shard-s-listing.md)
+- [A founder keeps to her first network when a wider one comes](net-a-founder-keeps-her-first-network.md)
 - [A peer that joins from behind its founder's router announces its address at home](net-a-housemate-announces-its-home-address.md)
 - [A peer that has joined at `localhost` is lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
 - [A member whose port was taken is lost to a friend who was away](net-a-taken-port-hides-a-friend.md)
@@ -49,17 +52,20 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A hole stays open beside a pinned peer, although the free peers could close it](placement-a-hole-stays-beside-a-pinned-peer.md)
 - [A float that a template joins with `~` has no exponent](prompts-a-joined-float-has-no-exponent.md)
 - [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
+- [A proxy sees requests to this machine's other names](proxy-sees-requests-to-this-machine-s-other-names.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
+- [A peer that runs from a model file only writes its copies](weights-copies-of-a-file-are-only-written.md)
 
-## Fixed: 527
+## Fixed: 537
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -78,6 +84,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
+- [The audit excused waits and refusals where room was not short](audit-a-shortage-was-taken-on-trust.md)
+- [The audit let a session fall back on a liar, or on the holder that was away](audit-any-holder-could-be-the-survivor.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
 - [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
@@ -113,6 +121,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
 - [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
 - [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
+- [The gate let a listed scenario break twice as many promises as its record, in silence](ci-a-count-could-double-in-silence.md)
 - [A mistake in the tests' own network skipped them, and CI blamed the kernel](ci-a-typo-excused-a-skip.md)
 - [The gate let a listed scenario break any kind of promise, and `flapping` 730 of them](ci-any-kind-in-place-of-another.md)
 - [CI ran only two of the audit's worlds](ci-audit-hardly-run.md)
@@ -288,6 +297,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
 - [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
+- [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
+- [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
 - [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
@@ -401,6 +412,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A founder who started before her network announced Docker's bridge for good](net-a-founder-announces-a-bridge.md)
 - [A founder on `[::]` announced a unique local address in place of her global one](net-a-founder-announces-a-unique-local-address.md)
+- [A founder left her switch for a tethered phone, and could still stay on Docker's bridge](net-a-founder-follows-the-default-route.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
@@ -471,6 +483,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [A peer that had shrunk on a full disk never grew back](placement-a-peer-shrinks-for-good.md)
 - [Peers left a block with one holder while they were the third of others](placement-a-third-holder-before-a-second.md)
 - [Without gossip, a block could keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
 - [Without gossip, idle nodes missed a crash for four minutes](placement-without-gossip-a-crash-is-missed.md)
@@ -527,14 +540,17 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
 - [`--data` kept the address that an announced name once had](serve-keeps-a-name-s-old-address.md)
 - [The service file hid GPUs, and its state was not where the manual implied](service-hides-the-gpu.md)
+- [A SOCKS5 proxy with an empty password could not be used](socks-an-empty-password-is-refused.md)
 - [`relay status` had no name or totals for a peer 400 ms away](status-has-no-name-for-a-far-peer.md)
 - [A damaged stored response was served, and answered from](store-a-damaged-response-is-served.md)
 - [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
 - [One home's 256 IPv6 networks counted as 256 machines](strangers-one-home-s-ipv6-networks.md)
 - [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
+- [A test of verifying failed when its session escaped the liar](tests-a-session-escaped-its-liar.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
+- [Three tests would have passed without meeting their fault, and comebacks were tried only unverified](tests-passed-without-their-fault.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
 - [A peer on a copied `--data` showed the original's totals as its own](totals-a-copy-takes-the-credit.md)

@@ -81,3 +81,18 @@ fn nor_does_it_succeed_a_sole_holder() {
     }
     assert!((100..120).contains(&tokens), "the liar alone has computed the answer up to token {tokens}");
 }
+
+// Known issue: journal/bugs/verifying-a-faulty-visitor-bars-the-honest-holder.md
+#[test]
+#[should_panic(expected = "the honest holder is barred")]
+fn the_honest_holder_serves_once_the_liar_has_left() {
+    let mut swarm = with_liar(&[ALL], ALL);
+    let mut leaves_at = Some(swarm.now + Duration::from_secs(3));
+    lacks_a_witness(ask_while(&mut swarm, by_default(), &[FORGES], |swarm, _, _| {
+        if leaves_at.take_if(|at| swarm.now >= *at).is_some() {
+            farewell(swarm, 1);
+        }
+        true
+    }));
+    assert!(ask(&mut swarm, by_default(), &[]).error().is_none(), "the honest holder is barred");
+}
