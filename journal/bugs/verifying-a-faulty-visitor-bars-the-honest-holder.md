@@ -8,7 +8,7 @@
 took such a newcomer as its witness or heir, stopped, and did not resume when it left. Before disputes were remembered, it did resume, or never took that witness.
 
 **Cause.** Of two holders that differ, a client cannot tell which is wrong. It leaves neither unchecked for an hour (`Census::disputants`), or a liar would win by outlasting the other.
-Two things bring more answers into such a dispute than need be. `needs_more_holders` seeks a recruit once the holder's spare room is less than the answer's whole length, and `Recruit::is_ready` enlists one that contradicts the tokens.
+Two things bring more answers into such a dispute than need be. `needs_more_holders` seeks a recruit once the holder's spare room is less than the answer's whole length, and `Recruit::is_ready` enlists one that contradicts the tokens. Such a needless recruit also cost a wait of 18 s when it was sound and crashed.
 
 **Tried.** Forgetting a dispute when one party leaves is what the code did, and it gave a liar the blocks. A right answer goes before the 10 s. The two narrower causes have had no attempt.
 

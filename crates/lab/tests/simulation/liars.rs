@@ -159,7 +159,11 @@ fn a_long_prompt_is_not_begun_again_for_a_hop_that_is_silent_for_a_fraction_of_i
     let witness = story.session().witnesses.last().unwrap().chain[0].peer.clone();
     let node = spares(&story, 0).into_iter().find(|&node| name(&story, node) == witness).unwrap();
     story.simulation.strike(node, Fault::Freeze { for_s: 7.0 });
-    let session = story.judge().0.sessions.swap_remove(0);
+    let (mut history, violations) = story.judge();
+    // A prompt that advances is seen through, however late: journal/bugs/admission-a-slowed-prompt-is-not-refused.md.
+    assert!(violations.iter().all(|it| it.kind == relay_lab::check::Breach::LateAnswer), "{violations:?}");
+    let session = history.sessions.swap_remove(0);
+    assert_eq!(session.end, relay_lab::history::End::Done);
     assert!(turncoats(&session).is_empty() && session.tokens[0].ms < 80_000, "{:?}", session.tokens[0]);
 }
 
@@ -260,4 +264,17 @@ fn no_false_tap_copy_or_alarm_gets_a_token_past_random_storms() {
     for forgery in [fuzz::Forgery::Taps, fuzz::Forgery::Copies, fuzz::Forgery::Alarms] {
         storms::are_outlived(0..30, &fuzz::Options { forge: Some(forgery), ..storms::ordinary() });
     }
+}
+
+#[test]
+fn the_fuzzer_s_session_outlasts_a_spell_in_which_both_its_chains_lie() {
+    use relay_lab::fuzz::{Options, Symptom, trial};
+    let public = Options {
+        drafts: true,
+        liars: true,
+        where_possible: true,
+        real_transport: true,
+        ..Options::default()
+    };
+    assert!(trial(50294, &public).unwrap().problems.iter().all(|it| it.symptom != Symptom::Failed));
 }

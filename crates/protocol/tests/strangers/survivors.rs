@@ -85,8 +85,19 @@ fn the_first_holder_to_answer_after_the_client_s_own_cut_is_not_left_unchecked()
 
 #[test]
 fn nor_is_one_that_has_joined_during_that_cut() {
+    with_a_newcomer_that_is_sooner_by(2).is_right_but_for(&[]);
+}
+
+// Known issue: journal/bugs/verifying-a-slow-heal-leaves-a-newcomer-unchecked.md
+#[test]
+#[should_panic(expected = "the newcomer went unchecked")]
+fn even_if_the_old_connections_need_three_seconds_more_to_heal() {
+    assert!(with_a_newcomer_that_is_sooner_by(3).unverified.is_empty(), "the newcomer went unchecked");
+}
+
+fn with_a_newcomer_that_is_sooner_by(seconds: u64) -> Answer {
     let mut heal = None;
-    let answer = ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+    ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
         if results < 5 {
             return true;
         }
@@ -94,9 +105,8 @@ fn nor_is_one_that_has_joined_during_that_cut() {
         if swarm.now >= heal && swarm.peers.len() == 2 {
             join(swarm, node(20), ALL);
         }
-        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(2)
-    });
-    answer.is_right_but_for(&[]);
+        involves(envelope, node(20)) || swarm.now >= heal + Duration::from_secs(seconds)
+    })
 }
 
 /// A long answer in which peer 10 is silent for 8 s. [`LIAR`] forges all from the token `lies_from` on.
