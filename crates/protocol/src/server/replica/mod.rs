@@ -216,12 +216,16 @@ impl Replica {
             .for_each(ActivationLog::shrink);
     }
 
+    fn window(&self) -> u32 {
+        self.open.window.min(WIDEST_WINDOW)
+    }
+
     /// Inputs that it may compute now.
     pub fn backlog(&self) -> u32 {
         let allowed = if self.is_on_probation || self.is_cold {
             0
         } else if self.open.span.start == 0 {
-            self.acknowledged.saturating_add(self.open.window.min(WIDEST_WINDOW))
+            self.acknowledged.saturating_add(self.window())
         } else {
             u32::MAX
         };
