@@ -1,6 +1,8 @@
 """A peer keeps an answer's room while its client may be back, and no longer. All stories run at once."""
 
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -9,6 +11,12 @@ from world import all_at_once, flow
 
 # Only one such answer fits.
 PEER, TOKENS = "--blocks 0..8 --cache-positions 2048", 1800
+STREAM = """
+import json, sys, urllib.request
+body = {"prompt": [1], "max_tokens": int(sys.argv[2]), "stream": True}
+for line in urllib.request.urlopen(sys.argv[1] + "/v1/completions", json.dumps(body).encode()):
+    print(line, flush=True)
+"""
 
 
 def found(world, machine, listen=""):
@@ -37,8 +45,26 @@ def a_paused_client_keeps_its_room_though_its_relay_ends_the_circuit(world):
     flow([answer], 100)
 
 
+def a_hang_up_in_a_cut_frees_the_room_at_the_heal(world):
+    found(world, world.internet.server(), "--listen 0.0.0.0:4001")
+    machine = world.internet.server()
+    url = world.start(machine, "gateway").latest("ready")["http"]
+    with subprocess.Popen([*machine.prefix, sys.executable, "-c", STREAM, url, str(TOKENS)], stdout=subprocess.PIPE) as caller:
+        try:
+            assert all(caller.stdout.readline() for _ in range(40))
+            world.internet.cut(machine)
+            time.sleep(2)
+        finally:
+            caller.kill()
+    time.sleep(10)
+    world.internet.heal(machine)
+    time.sleep(6)
+    assert is_let_in(world)
+
+
 STORIES = [
     a_paused_client_keeps_its_room_though_its_relay_ends_the_circuit,
+    a_hang_up_in_a_cut_frees_the_room_at_the_heal,
 ]
 
 

@@ -1,6 +1,7 @@
 //! What a client's sessions have in common: its view of the swarm, its estimates, and its way out.
 
 mod cache_sizes;
+mod closes;
 mod downlink_turns;
 mod probing;
 mod starvation;
@@ -9,6 +10,7 @@ mod thin_links;
 use std::time::Duration;
 
 pub(super) use self::cache_sizes::Ceiling;
+use self::closes::Closes;
 use self::downlink_turns::DownlinkTurns;
 use self::starvation::Starvation;
 use self::thin_links::BulkWindows;
@@ -70,6 +72,7 @@ pub(super) struct Shared {
     /// One reporter's alarms have a peer asked about as often as renewals do anyway.
     alarms: NewsLimit,
     starvation: Starvation,
+    closes: Closes,
     turns: DownlinkTurns,
     bulk_windows: BulkWindows,
     pub slow_start: SlowStart,
@@ -102,6 +105,7 @@ impl Shared {
             health_changes: Vec::new(),
             alarms: NewsLimit::new(RENEWAL_PERIOD),
             starvation: Starvation::default(),
+            closes: Closes::default(),
             bulk_windows: BulkWindows::default(),
             turns: DownlinkTurns::default(),
             slow_start: SlowStart::default(),
@@ -170,6 +174,9 @@ impl Shared {
 
     /// The same, with some `grace` beyond the usual deadline.
     pub fn ask_patiently(&mut self, now: Time, advert: &Advert, message: Message, grace: Duration) {
+        if matches!(&message, Message::Spec(spec) | Message::HookedSpec { spec, .. } if spec.open.is_some()) {
+            self.repeat_closes(now, advert);
+        }
         self.outbox.send(now, &advert.contact, message);
         self.budget.on_question(now);
         self.detector.expect(
@@ -211,6 +218,7 @@ impl Shared {
     }
 
     pub fn on_answer(&mut self, now: Time, peer: NodeId, asked: Option<Time>) {
+        self.settle_closes(now, peer);
         self.bulk_windows.on_answer(peer, asked);
         self.discovery.observe_answer(now, peer);
         if let Some(asked) =
@@ -318,6 +326,8 @@ impl Shared {
         self.bulk_windows.expire(now);
         self.alarms.expire(now);
         self.starvation.expire(now);
+        self.closes.expire(now);
+        self.probe_for_closes(now);
     }
 
     fn survey_far_paths(&mut self, now: Time) {
