@@ -52,6 +52,16 @@ impl<'a> Parameters<'a> {
         }
     }
 
+    /// The same where no `Value` holds the JSON that `text` spells. Such a number would reach the caller as infinity, so a string wins.
+    pub fn kind_of_unheld(self, key: &str, text: &str) -> ValueKind {
+        let types = self.types(key).unwrap_or_default();
+        let may_be = |(bracket, name)| text.trim_start().starts_with(bracket) && types.contains(&name);
+        let is_text = types.contains(&"string")
+            && ![('[', "array"), ('{', "object")].into_iter().any(may_be)
+            && self.may_be_text(key, text);
+        if is_text { ValueKind::Text } else { ValueKind::Json }
+    }
+
     /// Whether a grammar may have taken `text` for a bare string. Beside some strings, it so takes all that is in brackets.
     pub fn may_be_text(self, key: &str, text: &str) -> bool {
         let mut schema = Schema::new(self.0);

@@ -1,5 +1,6 @@
 //! Each family's markup, from its template to the parts of an answer. The templates here keep only the markup.
 
+mod arguments;
 mod call_formats;
 mod drafts;
 mod key_order;

@@ -1,0 +1,21 @@
+//! Arguments that are valid, and that rare keywords or spellings could turn into others.
+
+use super::*;
+
+/// What a caller gets for the argument `x`, which is written in tags as `text`.
+fn read_x(parameters: &Value, text: &str) -> Option<Value> {
+    let call =
+        format!("<tool_call>\n<function=f>\n<parameter=x>\n{text}\n</parameter>\n</function>\n</tool_call>");
+    let (_, _, calls) =
+        qwen3_coder().read(&json!({"tools": [{"name": "f", "parameters": parameters}]}), &call)?;
+    Some(calls[0].1["x"].clone())
+}
+
+#[test]
+fn a_text_stays_one_though_it_spells_json_that_cannot_be_held() {
+    let optional = json!({"properties": {"x": {"type": ["string", "null"]}}});
+    for text in ["8e41907", "[1e999]", r#"{"a": "\ud83d"}"#] {
+        assert_eq!(read_x(&optional, text), Some(text.into()));
+    }
+    assert_eq!(read_x(&json!({"properties": {"x": {}}}), "8e41907"), Some("8e41907".into()));
+}
