@@ -7,6 +7,7 @@ mod follows;
 
 pub use bounds::{Bound, Bounds};
 use indexmap::{IndexMap, IndexSet};
+use percent_encoding::percent_decode_str;
 use regex::{Regex, RegexBuilder};
 use serde_json::Value;
 use std::collections::HashMap;
@@ -90,7 +91,8 @@ impl<'a> Schema<'a> {
     fn target(&mut self, schema: &Value) -> Result<Option<&'a Value>, TooLarge> {
         let Some(reference) = schema["$ref"].as_str() else { return Ok(None) };
         let fragment = reference.strip_prefix('#').map(|path| if path == "/" { "" } else { path });
-        if let Some(target) = fragment.and_then(|path| self.root.pointer(path)) {
+        let decoded = |path| self.root.pointer(&percent_decode_str(path).decode_utf8_lossy());
+        if let Some(target) = fragment.and_then(|path| decoded(path).or_else(|| self.root.pointer(path))) {
             return Ok(Some(target));
         }
         let mut unseen = vec![self.root];
@@ -202,7 +204,11 @@ fn allows(schema: &Value, name: &str) -> bool {
         listed == name || listed == "number" && name == "integer" || TYPES.iter().all(|known| listed != known)
     };
     let listed = &schema["type"];
-    schema != false && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
+    // zod writes this for a value that is left out.
+    let is_nothing = schema["not"] == true || schema["not"].as_object().is_some_and(|not| not.is_empty());
+    schema != false
+        && !is_nothing
+        && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
 }
 
 fn list(json: &Value) -> &[Value] {

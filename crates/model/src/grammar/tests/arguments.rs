@@ -19,3 +19,13 @@ fn a_text_stays_one_though_it_spells_json_that_cannot_be_held() {
     }
     assert_eq!(read_x(&json!({"properties": {"x": {}}}), "8e41907"), Some("8e41907".into()));
 }
+
+#[test]
+fn digits_stay_a_text_beside_a_branch_for_nothing_and_behind_an_encoded_reference() {
+    for x in
+        [json!({"anyOf": [{"not": {}}, {"type": "string"}]}), json!({"$ref": "#/definitions/Id%3CZip%3E"})]
+    {
+        let parameters = json!({"properties": {"x": x}, "definitions": {"Id<Zip>": {"type": "string"}}});
+        assert_eq!(read_x(&parameters, "12345"), Some("12345".into()), "{x}");
+    }
+}
