@@ -5,6 +5,10 @@ use crate::schema::{Choice, Schema, TooLarge};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 
+/// Keywords by which a schema may speak of other keys than its `properties`.
+const ALLOW_MORE_KEYS: &str = "additionalProperties patternProperties unevaluatedProperties propertyNames allOf anyOf oneOf \
+                               $ref $dynamicRef then else dependentSchemas dependentRequired dependencies";
+
 /// The schema of all of a tool's arguments.
 #[derive(Clone, Copy)]
 pub(crate) struct Parameters<'a>(pub &'a Value);
@@ -77,10 +81,9 @@ impl<'a> Parameters<'a> {
         let Parameters(parameters) = self;
         let mut schema = parameters.clone();
         schema["type"] = "object".into();
-        let says_more = ["additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"];
         let mut required = parameters["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         if let Some(listed) = parameters["properties"].as_object()
-            && says_more.iter().all(|&keyword| parameters.get(keyword).is_none())
+            && ALLOW_MORE_KEYS.split(' ').all(|keyword| parameters.get(keyword).is_none_or(|it| it == false))
             && required.all(|key| listed.contains_key(key))
         {
             schema["additionalProperties"] = false.into();

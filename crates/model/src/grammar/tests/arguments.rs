@@ -29,3 +29,23 @@ fn digits_stay_a_text_beside_a_branch_for_nothing_and_behind_an_encoded_referenc
         assert_eq!(read_x(&parameters, "12345"), Some("12345".into()), "{x}");
     }
 }
+
+#[test]
+fn an_argument_may_be_named_by_a_condition() {
+    for (keyword, value) in [
+        ("then", json!({"required": ["x"]})),
+        ("else", json!({"required": ["x"]})),
+        ("dependentSchemas", json!({"kind": {"required": ["x"]}})),
+        ("dependentRequired", json!({"kind": ["x"]})),
+        ("dependencies", json!({"kind": ["x"]})),
+        ("unevaluatedProperties", json!({"type": "string"})),
+        ("propertyNames", json!({"enum": ["kind", "x"]})),
+    ] {
+        assert_eq!(
+            read_x(&json!({"properties": {"kind": {}}, keyword: value}), "a"),
+            Some("a".into()),
+            "{keyword}"
+        );
+    }
+    assert_eq!(read_x(&json!({"properties": {"kind": {}}, "unevaluatedProperties": false}), "a"), None);
+}
