@@ -182,9 +182,17 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII.
+/// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII. There `&&`, `--` and `~~` also
+/// combine classes, which they may here only if a class follows.
 pub fn in_rust(pattern: &str) -> String {
-    llguidance::regex_to_lark(pattern, "dw")
+    let (mut plain, mut previous) = (String::new(), None);
+    for (at, letter) in pattern.char_indices() {
+        let is_before_class = || ["[", r"\p", r"\P"].iter().any(|it| pattern[at + 1..].starts_with(it));
+        let is_doubled = previous == Some(letter) && "&-~".contains(letter) && !is_before_class();
+        plain.extend(is_doubled.then_some('\\').into_iter().chain([letter]));
+        previous = (previous != Some('\\') && !is_doubled).then_some(letter);
+    }
+    llguidance::regex_to_lark(&plain, "dw")
 }
 
 fn type_of(value: &Value) -> &'static str {

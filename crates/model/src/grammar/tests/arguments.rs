@@ -49,3 +49,25 @@ fn an_argument_may_be_named_by_a_condition() {
     }
     assert_eq!(read_x(&json!({"properties": {"kind": {}}, "unevaluatedProperties": false}), "a"), None);
 }
+
+#[test]
+fn the_greatest_and_the_least_float_pass_a_bound() {
+    let read = |x: Value, text| read_x(&json!({"properties": {"x": x}}), text);
+    let [positive, small] =
+        [json!({"type": "number", "minimum": 0}), json!({"type": "number", "minimum": 1, "maximum": 9})];
+    for (text, float) in [("1e+308", 1e308), ("1.7976931348623157e+308", f64::MAX), ("5e-324", 5e-324)] {
+        assert_eq!(read(positive.clone(), text), Some(float.into()));
+        assert_eq!(read(small.clone(), text), None);
+    }
+    assert_eq!(["1.8e+308", "2e-324"].map(|text| read(positive.clone(), text)), [None, None]);
+}
+
+#[test]
+fn a_pattern_s_class_may_have_a_letter_twice() {
+    for (pattern, text) in
+        [("^[+--]+$", "+,-"), ("^[a-z&&]+$", "a&b"), ("^[a~~b]--$", "~--"), (r"^[\--/]$", ".")]
+    {
+        let parameters = json!({"properties": {"x": {"type": "string", "pattern": pattern}}});
+        assert_eq!([text, "0"].map(|text| read_x(&parameters, text)), [Some(text.into()), None]);
+    }
+}
