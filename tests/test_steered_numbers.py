@@ -75,3 +75,26 @@ def test_a_model_that_is_only_half_inclined_to_end_a_number_gets_no_exponent_eit
     for seed in range(10):
         answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=2, seed=seed, max_tokens=60))
         assert answer["error"]["code"] == "schema_not_followed"
+
+
+def going_on(talker, begun, number, wishes):
+    """The rest of an answer, or its error's code, if the model wants these letters, the first most."""
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": ' + begun}]
+    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(number)}}
+    bias = {ord(letter): 100 - 20 * place for place, letter in enumerate(wishes)}
+    answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=0, max_tokens=30, repetition_penalty=2, repetition_penalty_range=1))
+    return answer["error"]["code"] if "error" in answer else answer["choices"][0]["message"]["content"]
+
+
+@pytest.mark.parametrize("begun, number, wishes", [("3.11", {"type": "number"}, ".2}"), ("0", INTEGER, ".7}"), ("1234", INTEGER, ".5}")])
+def test_a_second_point_or_a_forbidden_fraction_is_not_replaced_by_other_digits(talker, begun, number, wishes):
+    assert going_on(talker, begun, number, wishes) == "schema_not_followed"
+
+
+@pytest.mark.parametrize("begun, number, wishes", [("19.95", {"type": "number"}, ",9}"), ("0.5", SHARE, "%1}"), ("8", INTEGER | {"maximum": 10}, "5.}")])
+def test_a_valid_number_gets_no_decimals_in_place_of_a_forbidden_token(talker, begun, number, wishes):
+    assert going_on(talker, begun, number, wishes) == "}"
+
+
+def test_digits_in_a_string_are_no_number(talker):
+    assert going_on(talker, '"3.1', {"enum": ["3.1", "3.12"]}, '.2"}') == '2"}'

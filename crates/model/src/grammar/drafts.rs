@@ -20,6 +20,7 @@ impl Grammar {
             tokens: self.tokens[..self.begun].into(),
             begun: self.begun,
             thwarted: None,
+            may_end_number: false,
         }
     }
 

@@ -62,6 +62,8 @@ pub struct Grammar {
     begun: usize,
     /// The number that is being written, as it was when the model was first kept from ending it.
     thwarted: Option<String>,
+    /// Whether the answer ended with a whole, valid number at the last pick.
+    may_end_number: bool,
 }
 
 /// What all answers to one request share.
@@ -140,8 +142,15 @@ impl Compilation<'_> {
         }
         let matcher = self.tenant.new_handle();
         let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thwarted: None }
-            .after(&format.begun_json)
+        Grammar {
+            compiled: Arc::new(compiled),
+            matcher,
+            tokens: Vec::new(),
+            begun: 0,
+            thwarted: None,
+            may_end_number: false,
+        }
+        .after(&format.begun_json)
     }
 
     fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
@@ -273,6 +282,7 @@ impl Clone for Grammar {
             tokens: self.tokens.clone(),
             begun: self.begun,
             thwarted: self.thwarted.clone(),
+            may_end_number: self.may_end_number,
         }
     }
 }
