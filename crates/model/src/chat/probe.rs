@@ -141,6 +141,8 @@ impl Probe<'_> {
         let (_, end) =
             [("<", '>'), ("[", ']'), ("```tool", '\n')].into_iter().find(|(it, _)| open.starts_with(it))?;
         let marker = open.split_inclusive(end).next()?.split("zq_").next()?.trim_end();
+        // Instructions before the question may name the marker, as OLMo 3's do.
+        let answered = answered.rsplit("zq_question").next()?;
         // A bare bracket begins ordinary text too.
         let is_telling =
             marker.contains(char::is_alphabetic) && !marker.contains('{') && !answered.contains(marker);

@@ -101,3 +101,12 @@ fn kimi_names_a_call_only_in_its_id() {
         assert!(prompt.contains(&history), "{prompt}");
     }
 }
+
+#[test]
+fn olmo_s_marker_opens_a_call_though_its_instructions_name_it() {
+    let call = "<function_calls>{{ f.name }}({% for k, v in f.arguments | items %}{{ k }}={{ v | tojson }}{% endfor %})</function_calls>";
+    let olmo = Family::new(&template(&format!("Call within <function_calls> tags.{TOOLS}"), call, ""));
+    assert_eq!(olmo.read(&with_city(), r#"<function_calls>f(city="Oslo")</function_calls>"#), None);
+    let led = format!("<function_calls>\n{{\"name\": \"f\", \"arguments\": {}}}\n</tool_call>", oslo().1);
+    assert_eq!(olmo.read(&with_city(), &led), called("", "", &[oslo()]));
+}
