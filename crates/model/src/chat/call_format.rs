@@ -36,6 +36,8 @@ pub(crate) struct ArgumentTags {
     pub close: String,
     /// How the template writes `null`, `true` and `false`. Many write them as Python does.
     pub own_words: [String; 3],
+    /// What may stand before and after a string, and is no part of it. MiniCPM5 has XML's CDATA.
+    pub wrapper: Option<[String; 2]>,
 }
 
 impl ArgumentTags {
@@ -141,6 +143,7 @@ impl CallFormat {
             .chain(&self.between)
             .chain(&self.own_marker)
             .chain(tags)
+            .chain(self.tags.iter().flat_map(|it| it.wrapper.iter().flatten()))
             .any(|part| part.contains(text))
             || self.marker().is_none() && text == Self::PYTHON_TAG
     }

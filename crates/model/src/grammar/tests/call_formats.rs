@@ -110,3 +110,30 @@ fn olmo_s_marker_opens_a_call_though_its_instructions_name_it() {
     let led = format!("<function_calls>\n{{\"name\": \"f\", \"arguments\": {}}}\n</tool_call>", oslo().1);
     assert_eq!(olmo.read(&with_city(), &led), called("", "", &[oslo()]));
 }
+
+#[test]
+fn minicpm_s_cdata_is_no_part_of_a_string() {
+    let argument = "'<param name=\"' + k + '\">' + ('<![CDATA[' + v + ']]>' if v is string and '<' in v else text) + '</param>'";
+    let minicpm = in_tags("'<function name=\"' + f.name + '\">'", argument, "'</function>'", "");
+    let read = |schema: &Value, written: &str| {
+        let request = with_tools(json!({"properties": {"x": schema, "n": {"type": "integer"}}}));
+        let call = format!(
+            r#"<function name="f"><param name="x">{written}</param><param name="n">1</param></function>"#
+        );
+        minicpm.read(&request, &call)
+    };
+    let with_x = |x: Value| called("", "", &[("f", json!({"x": x, "n": 1}))]);
+    let texts = ["a < b\n", "</param>", "a[b[0]]>1]", "7", ""];
+    for schema in [json!({"type": "string"}), json!({}), json!({"maxLength": 10}), json!({"enum": texts})] {
+        for text in texts {
+            assert_eq!(read(&schema, &format!("<![CDATA[{text}]]>")), with_x(text.into()), "{schema}");
+        }
+        assert_eq!(read(&schema, texts[2]), with_x(texts[2].into()));
+        assert_eq!(read(&schema, ""), with_x("".into()));
+        assert_eq!(read(&schema, "<![CDATA[7"), None);
+    }
+    assert_eq!(read(&json!({}), "7"), with_x(7.into()));
+    for schema in [json!({"type": "integer"}), json!({"enum": ["a"]})] {
+        assert_eq!(read(&schema, "<![CDATA[7]]>"), None);
+    }
+}
