@@ -67,6 +67,7 @@ impl Sampler {
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
                 let mut allowed = grammar.allowed(model.info().vocabulary)?;
+                self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));
                 let adjusted = sampling.adjust(&logits, position, history);
                 let wanted = || sampling.draw(&adjusted, position);
                 grammar.keep_fraction(model, &mut allowed, &adjusted, wanted)?;
