@@ -101,6 +101,18 @@ impl CallFormat {
         self.marker().into_iter().chain(self.own_marker.as_deref()).collect()
     }
 
+    /// Whether a call begins in `text`. A marker that goes on otherwise than to arguments or one of these `names` is only mentioned.
+    pub fn begins_in(&self, text: &str, names: &[&str]) -> bool {
+        let before_name = self.open[self.marker().map_or(0, str::len)..].trim_start();
+        let heads = if before_name.is_empty() { names } else { &[before_name] };
+        let mut rests =
+            self.markers().into_iter().flat_map(|marker| text.split(marker).skip(1)).map(str::trim_start);
+        rests.any(|rest| {
+            rest.trim_start_matches('[').starts_with('{')
+                || heads.iter().any(|head| rest.starts_with(head) || head.starts_with(rest))
+        })
+    }
+
     /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.
     pub fn name_ends(&self) -> Vec<&str> {
         match &self.tags {

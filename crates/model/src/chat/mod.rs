@@ -205,11 +205,9 @@ impl Chat {
         let calls = self.call_format(template, thoughts);
         let begun_text =
             begun.and_then(|it| thoughts.split(it).1).filter(|_| self.callable_tools().next().is_some());
-        if calls
-            .iter()
-            .flat_map(CallFormat::markers)
-            .any(|marker| begun_text.is_some_and(|it| it.contains(marker)))
-        {
+        let names =
+            Vec::from_iter(self.tools.iter().chain(&self.loaded_tools).map(|tool| tool.name.as_str()));
+        if calls.as_ref().zip(begun_text).is_some_and(|(calls, text)| calls.begins_in(text, &names)) {
             return refusal(
                 "a call cannot be continued from the assistant's last message; ask for one by `tool_choice`",
             );
