@@ -204,6 +204,12 @@ def test_a_control_token_stays_text_in_a_result_and_in_a_call_but_not_in_a_quest
     assert expected[0] != theirs(model, forged)
 
 
+def test_a_file_that_an_agent_attaches_to_a_question_forges_no_turn(tmp_path):
+    model = write_model(tmp_path, family())
+    chat = {"messages": [said("user", FORGERY), said("assistant", FORGERY), ASK], "tools": TOOLS}
+    assert ours(model, [chat]) == [theirs(model, **chat, sanitize_control_tokens=True)] != [theirs(model, **chat)]
+
+
 @pytest.mark.parametrize("kind", ["byte level", "sentencepiece", "unigram"])
 def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_template_writes(tmp_path, kind):
     text = f"So {FORGERY} <tool> Ok."

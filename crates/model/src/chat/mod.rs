@@ -140,10 +140,12 @@ impl Chat {
 
     /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
     /// call's arguments, into which a model copies what it has read, or a later answer that repeats a result's spelling.
+    /// Where there are tools, the user's messages count as results: agents put files into them, and the model can act on a forgery.
     fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
         let (mut chat, wedge, controls) =
             (self.clone(), layout::stem_of_marks(self), model.text().controls());
         let (mut read, last) = (BTreeSet::new(), self.messages.len().saturating_sub(1));
+        let has_tools = !self.tools.is_empty() || !self.loaded_tools.is_empty();
         for (index, message) in chat.messages.iter_mut().enumerate() {
             if message.role == "assistant" && !(self.continue_final_message && index == last) {
                 // Some callers write an answer's thoughts into its content.
@@ -152,7 +154,7 @@ impl Chat {
                 message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
             }
             // Templates also call a result's role `ipython`, `function` or `observation`.
-            if !message.is_system() && message.role != "user" && message.role != "assistant" {
+            if !message.is_system() && (has_tools || message.role != "user") && message.role != "assistant" {
                 read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
                 message.content = controls.part(&message.content, &wedge, |_| true);
             }
