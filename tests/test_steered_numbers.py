@@ -86,9 +86,13 @@ def going_on(talker, begun, number, wishes):
     return answer["error"]["code"] if "error" in answer else answer["choices"][0]["message"]["content"]
 
 
-@pytest.mark.parametrize("begun, number, wishes", [("3.11", {"type": "number"}, ".2}"), ("0", INTEGER, ".7}"), ("1234", INTEGER, ".5}")])
-def test_a_second_point_or_a_forbidden_fraction_is_not_replaced_by_other_digits(talker, begun, number, wishes):
+@pytest.mark.parametrize("begun, number, wishes", [("3.11", {"type": "number"}, ".2}"), ("1.", INTEGER, "5Me}"), ("20", INTEGER | {"multipleOf": 15}, "}0")])
+def test_a_second_point_or_a_unit_or_an_end_is_not_replaced_by_digits_without_limit(talker, begun, number, wishes):
     assert going_on(talker, begun, number, wishes) == "schema_not_followed"
+
+
+def test_a_fraction_that_can_only_be_zeros_gets_one(talker):
+    assert going_on(talker, "1234.0", INTEGER, "50}") == "}"
 
 
 @pytest.mark.parametrize("begun, number, wishes", [("19.95", {"type": "number"}, ",9}"), ("0.5", SHARE, "%1}"), ("8", INTEGER | {"maximum": 10}, "5.}")])

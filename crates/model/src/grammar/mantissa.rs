@@ -12,6 +12,8 @@ const ENDINGS: &[u8] = b".:/-,}]<\"% \t\r\n";
 const AFTER_VALUE: &[u8] = b",}]< \t\r\n\0";
 /// A string may have any number of digits, and they are read again at each token.
 const LONGEST_NUMBER: usize = 100;
+/// A model that is denied 20 as a multiple of 15 would add zeros for ever.
+const MOST_FORCED_DIGITS: usize = 20;
 /// So many of the likeliest tokens show what a model wants.
 const LIKELIEST: usize = 20;
 
@@ -24,50 +26,48 @@ pub struct ForbiddenNumber {
     number: String,
 }
 
+/// What has been seen of the number that is being written.
+#[derive(Clone, Default)]
+pub(super) struct Intent {
+    /// The model has had a number in mind at some token of it.
+    is_meant: bool,
+    /// The number as it was when the model was first kept from ending it.
+    thwarted: Option<String>,
+}
+
 impl Grammar {
-    /// Where a valid number may not go on as the model wants, the next best token could add digits that it never meant. So such a number
-    /// ends there, or fails if the model wants a second point, or a fraction where only zeros are `allowed`.
-    /// An integer may still get more digits, as when the model is denied the commas of 1,234,567.
+    /// Where a valid number may not go on as the model wants, the next best token could add decimals that it never meant. So such a number
+    /// ends there, or fails if the model wants a second point. An integer may still get digits, as when it is denied the commas of 1,234,567.
     pub(crate) fn keep_fraction(
-        &mut self,
+        &self,
         model: &Model,
         allowed: &mut [bool],
         logits: &[f32],
         wanted: impl FnOnce() -> u32,
     ) -> Result<(), ForbiddenNumber> {
         let number = self.last_number(model);
-        let may_end = number.ends_with(|last: char| last.is_ascii_digit())
+        let may_end_or_go_on = number.ends_with(|last: char| last.is_ascii_digit())
             && starts(model, allowed).all(|byte| goes_on(byte) || AFTER_VALUE.contains(&byte))
             && starts(model, allowed).any(goes_on)
             && !starts(model, allowed).all(goes_on);
-        let is_at_point = std::mem::replace(&mut self.may_end_number, may_end) && number.ends_with('.');
-        let wanted = (may_end || is_at_point).then(wanted);
-        let Some(wanted) = wanted.filter(|&it| !allowed[it as usize] && has_number_in_mind(model, logits))
+        let wanted = may_end_or_go_on.then(wanted).filter(|&token| !allowed[token as usize]);
+        let Some(wanted) = wanted.filter(|_| self.intent.is_meant || has_number_in_mind(model, logits))
         else {
             return Ok(());
         };
-        let (spelling, has_point) = (model.token_spelling(wanted), number.contains('.'));
-        let more = spelling.into_iter().take_while(|&byte| byte.is_ascii_digit() || byte == b'.');
-        let more = String::from_iter(more.map(char::from));
-        let is_significant = |byte| matches!(byte, b'1'..=b'9');
-        let loses_fraction = more.bytes().any(is_significant)
-            && !starts(model, allowed).any(is_significant)
-            && number.trim_end_matches('0').ends_with('.');
-        if loses_fraction || has_point && more.starts_with('.') {
-            return Err(ForbiddenNumber { field: self.compiled.field, number: number + &more });
+        let (wanted, has_point) = (first_byte(model, wanted), number.contains('.'));
+        if has_point && wanted == b'.' {
+            return Err(ForbiddenNumber { field: self.compiled.field, number: number + "." });
         }
-        for (token, is_allowed) in (0..).zip(allowed).filter(|(_, is_allowed)| may_end && **is_allowed) {
-            *is_allowed = match first_byte(model, token) {
-                b'0'..=b'9' => !has_point || !more.is_empty(),
-                b'.' => more.starts_with('.'),
-                byte => !goes_on(byte),
-            };
+        for (token, is_allowed) in (0..).zip(allowed).filter(|(_, is_allowed)| **is_allowed) {
+            let byte = first_byte(model, token);
+            *is_allowed = !goes_on(byte) || byte == wanted || byte.is_ascii_digit() && !has_point;
         }
         Ok(())
     }
 
-    /// Fails if the next `token` gives an exponent to a number that the model was not let to end. `wanted` is its choice with no grammar.
-    /// A number that more digits make valid is no failure: grammars are for that.
+    /// Fails if the next `token` gives an exponent to a number that the model was not let to end, or if that finds no end. `wanted` is its
+    /// choice with no grammar. A number that a few more digits make valid is no failure: grammars are for that.
     pub(crate) fn check_mantissa(
         &mut self,
         model: &Model,
@@ -76,33 +76,35 @@ impl Grammar {
         logits: &[f32],
         wanted: impl FnOnce() -> u32,
     ) -> Result<(), ForbiddenNumber> {
-        let Some(number) = self.open_mantissa(model, allowed) else {
-            self.thwarted = None;
-            return Ok(());
-        };
-        if has_number_in_mind(model, logits) && !allowed[wanted() as usize] {
-            self.thwarted.get_or_insert(number);
+        let (number, spelling) = (self.last_number(model), model.token_spelling(token));
+        // A string has digits too, as in an escape.
+        let before = self.backwards(model).nth(number.len());
+        let is_open = !number.is_empty()
+            && !before.is_some_and(|byte| byte == b'"' || byte.is_ascii_alphabetic())
+            && starts(model, allowed).all(goes_on);
+        let intent = &mut self.intent;
+        if number.is_empty() {
+            *intent = Intent::default();
         }
-        match self.thwarted.take_if(|_| {
-            model
-                .token_spelling(token)
-                .iter()
-                .find(|byte| !byte.is_ascii_digit())
-                .is_some_and(|byte| b"eE".contains(byte))
-        }) {
+        if !intent.is_meant && (is_open || spelling.last().is_some_and(u8::is_ascii_digit)) {
+            intent.is_meant = has_number_in_mind(model, logits);
+        }
+        if !is_open || !number.ends_with(|last: char| last.is_ascii_digit()) {
+            return Ok(());
+        }
+        if intent.thwarted.is_none() && !allowed[wanted() as usize] {
+            intent.thwarted = Some(number.clone());
+        }
+        let is_exponent =
+            spelling.iter().find(|byte| !byte.is_ascii_digit()).is_some_and(|byte| b"eE".contains(byte))
+                && starts(model, allowed).any(|byte| byte == b'E');
+        match intent
+            .thwarted
+            .take_if(|it| intent.is_meant && (is_exponent || number.len() > it.len() + MOST_FORCED_DIGITS))
+        {
             Some(number) => Err(ForbiddenNumber { field: self.compiled.field, number }),
             None => Ok(()),
         }
-    }
-
-    /// The number with which the answer ends, if it may get an exponent and may not end.
-    fn open_mantissa(&self, model: &Model, allowed: &[bool]) -> Option<String> {
-        let number = self.last_number(model);
-        let is_open = number.ends_with(|last: char| last.is_ascii_digit())
-            && starts(model, allowed).all(goes_on)
-            && starts(model, allowed).any(|byte| byte == b'E');
-        // A string's escape has digits too.
-        (is_open && self.backwards(model).nth(number.len()) != Some(b'u')).then_some(number)
     }
 
     /// The digits, points and signs with which the answer ends.

@@ -25,6 +25,7 @@ mod turn;
 pub use self::lark::GrammarError;
 use self::lark::{Markup, error};
 pub use self::mantissa::ForbiddenNumber;
+use self::mantissa::Intent;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};
@@ -60,10 +61,7 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
-    /// The number that is being written, as it was when the model was first kept from ending it.
-    thwarted: Option<String>,
-    /// Whether the answer ended with a whole, valid number at the last pick.
-    may_end_number: bool,
+    intent: Intent,
 }
 
 /// What all answers to one request share.
@@ -147,8 +145,7 @@ impl Compilation<'_> {
             matcher,
             tokens: Vec::new(),
             begun: 0,
-            thwarted: None,
-            may_end_number: false,
+            intent: Intent::default(),
         }
         .after(&format.begun_json)
     }
@@ -281,8 +278,7 @@ impl Clone for Grammar {
             matcher,
             tokens: self.tokens.clone(),
             begun: self.begun,
-            thwarted: self.thwarted.clone(),
-            may_end_number: self.may_end_number,
+            intent: self.intent.clone(),
         }
     }
 }
