@@ -40,7 +40,7 @@ def test_no_call_comes_as_text_when_none_is_wanted(actor):
     assert "<tool_call>" not in answer.choices[0].message.content
 
 
-LARK = pytest.param("lark", 'start: "a" /[0-9]{2}/', marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-custom-tool-s-lark-not-enforced.md"))
+LARK = ("lark", 'start: "a" /[0-9]{2}/')
 
 
 @pytest.mark.parametrize("syntax, definition", [("regex", r"a\d{2}"), ("regex", r"^a[0-9]{2}$"), LARK])

@@ -5,6 +5,7 @@
 
 mod any_order;
 mod begun;
+mod custom;
 mod drafts;
 mod formats;
 mod lark;
@@ -22,6 +23,7 @@ mod terminal;
 mod tests;
 mod turn;
 
+pub use self::custom::LarkGrammar;
 pub use self::lark::GrammarError;
 use self::lark::{Markup, error};
 pub use self::mantissa::ForbiddenNumber;
