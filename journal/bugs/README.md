@@ -2,10 +2,10 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 61
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
-- [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
+- [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [A prompt whose peer slows down has neither a token nor a refusal in 30 s](admission-a-slowed-prompt-is-not-refused.md)
@@ -18,7 +18,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A holder of the first or the last block exceeds `--memory`](commands-the-ends-exceed-the-memory-budget.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
-- [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -66,15 +65,17 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [A peer that runs from a model file only writes its copies](weights-copies-of-a-file-are-only-written.md)
 
-## Fixed: 537
+## Fixed: 557
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
+- [After a hang-up in a cut, an empty swarm was `busy` for up to 30 s](admission-a-hang-up-in-a-cut-keeps-its-room.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
+- [A paused client passed for one that had stopped, and lost its room](admission-a-paused-client-passes-for-stopped.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [An answer that stood still lost its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
@@ -87,6 +88,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [The audit excused waits and refusals where room was not short](audit-a-shortage-was-taken-on-trust.md)
 - [The audit let a session fall back on a liar, or on the holder that was away](audit-any-holder-could-be-the-survivor.md)
+- [The audit's intruder sent adverts that no node could read](audit-the-intruder-s-adverts-were-malformed.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
 - [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
@@ -108,6 +110,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C11. A hop could make its client save rows up to the end of the context](c11-rows-beyond-the-session.md)
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
+- [A signal left the terminal of `relay chat` with no echo](chat-a-signal-leaves-the-echo-off.md)
 - [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
 - [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
 - [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
@@ -120,6 +123,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [gpt-oss could begin its thoughts again past their budget](chat-thoughts-begin-again-past-their-budget.md)
 - [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
 - [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
 - [The gate let a listed scenario break twice as many promises as its record, in silence](ci-a-count-could-double-in-silence.md)
@@ -277,26 +281,36 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
 - [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)
+- [An argument that only a condition names could not be written](grammar-a-conditional-argument-is-dropped.md)
+- [Llama's forced call had to be spelt as its template spells it](grammar-a-forced-bare-call-has-one-spelling.md)
 - [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
+- [A text in tags came back as the number infinity](grammar-a-text-in-tags-becomes-infinity.md)
+- [A unit became an exponent, and a multiple never ended](grammar-a-unit-becomes-an-exponent.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [A number with a bound lost its exponent](grammar-bounded-number-loses-its-exponent.md)
 - [Under `tool_choice: "none"`, a call came back as the answer's text](grammar-call-as-text-under-tool-choice-none.md)
 - [With tools, a turn could not end in its thoughts, and a call there was lost](grammar-call-in-unclosed-thoughts.md)
+- [MiniCPM5's CDATA came back as part of a string](grammar-cdata-comes-back-in-a-string.md)
+- [A `custom` tool's Lark grammar was not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [A `date` could be one that no calendar has](grammar-date-that-no-calendar-has.md)
+- [Digits in tags became a number under zod's optional string, or an encoded `$ref`](grammar-digits-in-tags-become-a-number.md)
 - [An escape became another letter](grammar-escapes-become-other-letters.md)
 - [An exclusive minimum was let through](grammar-exclusive-bound-let-through.md)
 - [Under Llama 3, a JSON answer became an invented call](grammar-json-answer-becomes-a-bare-call.md)
 - [After a prefill, JSON began again](grammar-json-begins-again-after-a-prefill.md)
 - [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
 - [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
+- [A grammar made up the digits of a fraction](grammar-makes-up-a-fraction.md)
 - [An integer could not be `-0.0`](grammar-negative-zero.md)
 - [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
+- [OLMo 3's calls came back as text](grammar-olmo-s-call-comes-back-as-text.md)
 - [One keyword left a tool with no schema at all](grammar-one-keyword-drops-the-whole-schema.md)
 - [A call in Python's syntax came back as text](grammar-pythonic-call-comes-back-as-text.md)
 - [Markup that a model only quoted was read as markup](grammar-quoted-markup-is-obeyed.md)
 - [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
 - [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
+- [The greatest floats, and letters that a class has twice, were forbidden](grammar-the-ends-of-floats-and-doubled-letters.md)
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
 - [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
 - [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
@@ -449,6 +463,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A cut between peers was called `capacity` after a hedge across it](notices-a-hedge-across-a-cut-is-called-capacity.md)
 - [In a very slow swarm, a migration was called a lack of capacity](notices-a-migration-passes-for-a-stall.md)
 - [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
+- [Ollama's own default options were refused](ollama-default-options-are-refused.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
@@ -479,11 +494,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
 - [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
 - [A peer's downlink let a whole herd in](peer-a-downlink-lets-a-whole-herd-in.md)
+- [A client's huge window overflowed a peer's sum](peer-a-huge-window-overflows.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [A peer moved away from under an answer that only it could cache](placement-a-move-ends-a-long-answer.md)
 - [A peer that had shrunk on a full disk never grew back](placement-a-peer-shrinks-for-good.md)
 - [Peers left a block with one holder while they were the third of others](placement-a-third-holder-before-a-second.md)
 - [Without gossip, a block could keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
@@ -491,8 +508,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An earlier answer that mentioned `</think>` lost all text before it](prompts-a-mentioned-tag-cut-an-answer.md)
 - [gpt-oss was shown what it had told the user as its private thoughts](prompts-a-preamble-became-thoughts.md)
 - [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
+- [A prefill that only mentioned `<tool_call>` was refused](prompts-a-prefill-that-mentions-a-call-is-refused.md)
 - [A file forged turns once the model had quoted it](prompts-a-quoted-file-forges-turns.md)
 - [A file that an agent read could forge turns of the chat](prompts-a-result-could-forge-turns.md)
+- [A file that an agent attached to a question could forge turns](prompts-an-attached-file-forges-turns.md)
 - [A template that was saved on Windows put carriage returns into every prompt](prompts-carriage-returns-from-a-template.md)
 - [A template's expressions gave other text than in Python](prompts-expressions-differed-from-pythons.md)
 - [gpt-oss was shown a result under another tool's name](prompts-harmony-misnamed-a-result.md)
