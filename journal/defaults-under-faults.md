@@ -30,7 +30,6 @@ A like test of 9d86995d had 152,470 tokens and 274 faults. It found no wrong tok
 
 ## Open, and still without a test
 
-- Beside a holder that comes and goes, [the audit](audit.md) saw answers go unverified without the required silence, on two of three seeds. They said so.
 - A damaged model's error can come minutes late while a holder is away.
 - At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
 - With no relay left, a friend whose peer restarts stays parted from the others.

@@ -1,7 +1,8 @@
 //! Connections that have fallen silent, in a cut or because a router has a new address. Nothing resets them.
 //!
 //! Such a connection stays in use, since the way may open again or be the only one. But its node is dialed beside it, and the
-//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds.
+//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds. For a client it is
+//! silent until something has come in: the other side's TCP backs off by itself, and may hold an answer back for another second.
 
 use std::io;
 use std::net::SocketAddr;
@@ -48,6 +49,8 @@ struct Beside {
     is_faster: bool,
     /// Whether it was begun because that had come back. The dial before it may not repeat its SYN for a second.
     is_second: bool,
+    /// Whether anything has come in on the old connection since.
+    has_heard: bool,
 }
 
 impl Silence {
@@ -73,6 +76,7 @@ impl Silence {
 
     pub fn on_heard(&mut self) {
         (self.has_heard, self.pinged) = (true, None);
+        self.beside.iter_mut().for_each(|beside| beside.has_heard = true);
     }
 
     /// Whether a second dial is to begin as soon as something comes in.
@@ -107,7 +111,9 @@ impl Silence {
         self.beside = Some(match (is_far, self.beside) {
             (Some(_), Some(beside)) if now - beside.began < retry => return None,
             // A hole could not be punched anew while the old connection has its ports.
-            (Some(is_far), _) => Beside { began: now, is_faster: is_far && !is_relayed, is_second: false },
+            (Some(is_far), _) => {
+                Beside { began: now, is_faster: is_far && !is_relayed, is_second: false, has_heard: false }
+            }
             (None, Some(beside)) if beside.is_faster && !beside.is_second => {
                 Beside { began: now, is_second: true, ..beside }
             }
@@ -190,7 +196,7 @@ impl Wire {
             return;
         };
         let is_back = silence.look(now).is_none();
-        if is_back && !beside.is_faster {
+        if is_back && !beside.is_faster && (beside.has_heard || !is_client) {
             return;
         }
         let repeats = silence.repeats.take(now);
@@ -231,7 +237,7 @@ mod tests {
         for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
             wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());
         }
-        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false };
+        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false, has_heard: false };
         wire.channels.get_mut(&old).unwrap().silence.beside = Some(beside);
         wire.replace_silent(Time::ZERO, ours, Descriptor::default(), false);
         assert_eq!(wire.open[&node], [theirs, ours]);
