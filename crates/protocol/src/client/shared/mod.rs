@@ -198,6 +198,11 @@ impl Shared {
         }
     }
 
+    /// When that last happened.
+    pub fn last_heard(&self) -> Time {
+        self.answers.map_or(Time::ZERO, |(_, last)| last)
+    }
+
     /// Whether the swarm has answered after `since`, and has been answering for long enough to have named its holders.
     pub fn is_in_touch(&self, now: Time, since: Time) -> bool {
         self.answers.is_some_and(|(first, last)| {
