@@ -2,7 +2,7 @@
 //!
 //! Such a connection stays in use, since the way may open again or be the only one. But its node is dialed beside it, and the
 //! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds. For a client it is
-//! silent until something has come in: the other side's TCP backs off by itself, and may hold an answer back for another second.
+//! silent until both ways work: each side's TCP backs off by itself, and may hold a question or its answer back for another second.
 
 use std::io;
 use std::net::SocketAddr;
@@ -196,7 +196,9 @@ impl Wire {
             return;
         };
         let is_back = silence.look(now).is_none();
-        if is_back && !beside.is_faster && (beside.has_heard || !is_client) {
+        let is_back_both_ways =
+            beside.has_heard && silence.socket.acknowledged() != Some(Acknowledged::NotYet);
+        if is_back && !beside.is_faster && (is_back_both_ways || !is_client) {
             return;
         }
         let repeats = silence.repeats.take(now);
