@@ -71,7 +71,8 @@ impl Verifier {
     /// Whether it has lost a witness in blocks that may have a second holder again.
     pub fn may_regain_witness(&self, shared: &Shared) -> bool {
         let mut unverified = self.sole.iter().flat_map(|(_, span)| span.blocks());
-        self.recruiting.is_some() && unverified.any(|block| shared.census.sole_holder(block).is_none())
+        self.recruiting.is_some()
+            && unverified.any(|block| shared.census.sole_holder_for(block, self.least_cache).is_none())
     }
 
     pub(super) fn recruit(&self) -> Option<&Recruit> {
