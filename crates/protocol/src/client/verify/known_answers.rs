@@ -3,6 +3,8 @@
 //! A client has no blocks, so an answer is known once two holders have given it, and a peer that gives another has been
 //! outvoted. That finds every peer whose arithmetic is wrong, all in one round trip and with no replay. It does not find one
 //! that lies only when it pleases.
+//!
+//! Where holders differ and no other is left to ask, the answer decides on which two holders last agreed, in any of the client's sessions.
 
 use std::time::Duration;
 
@@ -41,6 +43,19 @@ enum Answer {
     /// What peers have said so far, all different.
     Open(Vec<(NodeId, u64)>),
     Known(u64),
+}
+
+impl Answer {
+    /// Takes `right` for known, if some peer has said so. Returns those that have said otherwise.
+    fn settle(&mut self, right: u64) -> Vec<NodeId> {
+        let Answer::Open(said) = self else { return Vec::new() };
+        let wrong = Vec::from_iter(said.iter().filter(|it| it.1 != right).map(|it| it.0));
+        if wrong.len() == said.len() {
+            return Vec::new();
+        }
+        *self = Answer::Known(right);
+        wrong
+    }
 }
 
 impl KnownAnswers {
@@ -85,17 +100,24 @@ impl KnownAnswers {
     }
 
     /// Takes a peer's answers, for the blocks from `first` on.
-    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+    pub fn mark(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        peer: NodeId,
+        asked: Time,
+        first: u16,
+        hashes: &[u64],
+    ) {
         let taker = self.takers.get_mut(&peer).filter(|taker| asked >= self.began && !taker.has_answered);
         let Some(taker) = taker else { return };
         taker.has_answered = true;
-        for (answer, &hash) in self.blocks.iter_mut().skip(first.into()).zip(hashes) {
+        for ((block, answer), &hash) in (0..).zip(&mut self.blocks).skip(first.into()).zip(hashes) {
             match answer {
                 Answer::Known(known) => self.failed.extend((hash != *known).then_some(peer)),
                 Answer::Open(said) if said.iter().any(|&(_, other)| other == hash) => {
-                    self.failed
-                        .extend(said.iter().filter(|&&(_, other)| other != hash).map(|&(peer, _)| peer));
-                    *answer = Answer::Known(hash);
+                    self.failed.extend(answer.settle(hash));
+                    shared.census.agreed_answers.insert(block, hash);
                 }
                 Answer::Open(said) => {
                     said.push((peer, hash));
@@ -132,13 +154,18 @@ impl KnownAnswers {
             for block in 0..self.blocks.len() as u16 {
                 let is_coming =
                     |it: &Taker| !it.has_answered && it.span.contains(block) && now - it.asked < patience;
-                if matches!(&self.blocks[usize::from(block)], Answer::Open(said) if !said.is_empty())
+                if let Answer::Open(said) = &self.blocks[usize::from(block)]
+                    && let opinions @ 1.. = said.len()
                     && !self.takers.values().any(is_coming)
                 {
                     let holders = shared.discovery.membership().holders(Span::new(block, block + 1));
                     let unasked = holders.filter(|advert| !self.takers.contains_key(&advert.contact.id));
                     if let Some(advert) = unasked.choose(shared.random.of(Mechanism::Exams)).cloned() {
                         self.hand_out(now, shared, &advert);
+                    } else if opinions > 1
+                        && let Some(&agreed) = shared.census.agreed_answers.get(&block)
+                    {
+                        self.failed.extend(self.blocks[usize::from(block)].settle(agreed));
                     }
                 }
             }
