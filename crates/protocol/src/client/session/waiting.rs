@@ -64,6 +64,7 @@ impl Session {
         // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.
         if let (WaitReason::Refused { blocks, .. }, 1..) = (reason, self.stream.delivered()) {
             self.keep_newcomers_out(now, shared, blocks);
+            self.let_peers_move(now, shared, blocks);
         }
         if self.stream.delivered() == 0 {
             self.explain_first_wait(now, shared, reason);
