@@ -200,10 +200,7 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
 
 
-PROXIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/proxy-sees-requests-to-this-machine-s-other-names.md")
-
-
-@pytest.mark.parametrize("name", ["box", pytest.param("box.home.test", marks=PROXIED)])
+@pytest.mark.parametrize("name", ["box", "box.home.test"])
 def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path, name):
     if reason := internet.why_not():
         pytest.skip(f"no namespaces: {reason}")

@@ -63,7 +63,7 @@ impl Caller {
         stall_timeout: Duration,
         parallel: usize,
     ) -> anyhow::Result<Caller> {
-        let proxy = relay_model::http::proxy_for(url).filter(|_| !names_this_machine(url));
+        let proxy = relay_model::http::proxy_for(url);
         let through = proxy.as_ref().map(|it| format!(" through the proxy {}:{}", it.host(), it.port()));
         let origin = url.origin().ascii_serialization() + &through.unwrap_or_default();
         let agent = relay_model::http::agent(DefaultResolver::default(), |config| {
@@ -173,12 +173,6 @@ impl Caller {
             _ => Ok(response),
         }
     }
-}
-
-fn names_this_machine(url: &Url) -> bool {
-    url.host_str()
-        .zip(sysinfo::System::host_name())
-        .is_some_and(|(host, own)| host.eq_ignore_ascii_case(&own))
 }
 
 fn answer(request: &Request, response: &Response<Vec<u8>>) -> Result<Answer, Failure> {
