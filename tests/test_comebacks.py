@@ -323,7 +323,32 @@ def a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address(world
         raise Missed()
 
 
+def data_alone_asks_of_the_local_network_what_it_last_did(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+
+    def is_forwarded_and_found(args):
+        founder = started(world, ada, args)
+        search = world.type(ada, "nearby")
+        search.reader.join(PATIENCE)
+        is_forwarded = "dnat" in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+        founder.child.terminate()
+        founder.end()
+        return is_forwarded, AT_HOME in str(search.lines)
+
+    public, private = f"serve --data {world.folder}/public", f"serve --invite --data {world.folder}/private"
+    for args, expected in [
+        (f"{private} --model {MODEL} --no-port-mapping --no-mdns", (False, False)),
+        (private, (False, False)),
+        (f"{public} --model {MODEL} --listen 0.0.0.0:4001 --port-mapping", (True, True)),
+        (public, (True, True)),
+        (f"{public} --no-port-mapping", (False, True)),
+        (public, (False, True)),
+    ]:
+        assert is_forwarded_and_found(args) == expected, args
+
+
 STORIES = [
+    data_alone_asks_of_the_local_network_what_it_last_did,
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
     data_alone_listens_where_it_did_although_the_network_is_late,

@@ -7,6 +7,7 @@ use relay_net::{JoinAddress, is_private_ip};
 
 use super::REVIEW_EVERY;
 use crate::flags::Sockets;
+use crate::lan::Lan;
 use crate::output::Output;
 use crate::swarm::{Memory, Swarm};
 
@@ -16,6 +17,7 @@ pub struct Place {
     pub announce: Option<SocketAddr>,
     /// As its owner wrote it.
     pub announce_text: Option<String>,
+    pub lan: Lan,
     /// Whether `listen` is of this run.
     is_given: bool,
     /// Whether others have been told an address that leads to no other port.
@@ -27,6 +29,7 @@ impl Place {
     pub fn new(
         listen: Option<SocketAddr>,
         announce: Option<&Sockets>,
+        lan: Lan,
         swarm: &Swarm,
         memory: &Memory,
     ) -> Place {
@@ -40,7 +43,19 @@ impl Place {
             memory.has_founded() && announce.is_none() && !is_private_ip(last.ip()) && is_missing(last.ip())
         });
         let last = memory.listen().or(outside.map(|last| (any_ip_like(last), last.port()).into()));
+        // An earlier release may have been told to keep quiet.
+        let earlier = memory.lan().unwrap_or(Lan {
+            no_mdns: last.is_some() && memory.founded_privately().is_none(),
+            ..Lan::default()
+        });
+        // Who names a model says anew whether its swarm is for the internet.
+        let earlier = if swarm.has_named_model() {
+            Lan { no_mdns: earlier.no_mdns, ..Lan::default() }
+        } else {
+            earlier
+        };
         Place {
+            lan: if recalls { lan.or(earlier) } else { lan },
             listen: listen.or(last.filter(|_| recalls)),
             announce,
             announce_text,

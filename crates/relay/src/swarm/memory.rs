@@ -18,6 +18,7 @@ use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
 use crate::flags::{cache_dir, sockets};
+use crate::lan::Lan;
 
 pub const PIN_FILE: &str = "swarm.json";
 /// With this a peer can open its checkpoint while nobody else is up.
@@ -303,6 +304,11 @@ impl Memory {
         self.pin.as_ref()?.listen
     }
 
+    /// The flags for the local network that it last ran with.
+    pub fn lan(&self) -> Option<Lan> {
+        self.pin.as_ref()?.lan
+    }
+
     /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
     /// It comes with its text. A host name that cannot be looked up now stands for its last address.
     pub fn announce(&self) -> Option<(SocketAddr, String)> {
@@ -342,6 +348,7 @@ impl Memory {
             listen: self.listen(),
             announce: self.pin.as_ref().and_then(|pin| pin.announce),
             announce_text: self.pin.as_ref().and_then(|pin| pin.announce_text.clone()),
+            lan: self.lan(),
         })?;
         self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
@@ -354,6 +361,7 @@ impl Memory {
         listen: Option<SocketAddr>,
         announce: Option<SocketAddr>,
         announce_text: Option<String>,
+        lan: Lan,
     ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
@@ -361,7 +369,7 @@ impl Memory {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, lan: Some(lan), ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.

@@ -9,6 +9,8 @@ use relay_model::{ModelInfo, ModelSpec};
 use relay_net::SwarmKey;
 use serde::{Deserialize, Serialize};
 
+use crate::lan::Lan;
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Pin {
     pub model: String,
@@ -43,6 +45,9 @@ pub struct Pin {
     /// The same as the user wrote it, so that a host name is looked up again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub announce_text: Option<String>,
+    /// What it was to do on its local network. Earlier releases did not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lan: Option<Lan>,
 }
 
 /// What tells one model from another in the names of files.
