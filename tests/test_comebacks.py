@@ -1,5 +1,6 @@
 """Founders who come back before their network, by `--data` alone, or with a new identity or key. All run at once."""
 
+import copy
 import json
 import subprocess
 import sys
@@ -347,7 +348,24 @@ def data_alone_asks_of_the_local_network_what_it_last_did(world):
         assert is_forwarded_and_found(args) == expected, args
 
 
+def a_public_founder_follows_the_name_that_she_announces(world):
+    ada, hosts = world.internet.home(is_punchable=False, forwarded_port=4001), world.folder / "hosts"
+    hosts.write_text(f"{ada.public_ip} ada.test\n")
+    named = copy.copy(ada)
+    named.prefix = [*ada.prefix, "unshare", "--mount", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    founder = started(world, named, f"serve --model {MODEL} --listen 0.0.0.0:4001 --announce ada.test:4001")
+    member = world.type(world.internet.server(), f"serve --span 0 --join {ada.public_ip}:4001")
+    member.latest("complete")
+    world.internet.renumber(ada.router)
+    hosts.write_text(f"{ada.router.public_ip} ada.test\n")
+    until(lambda: f"is now {ada.router.public_ip}:4001" in founder.said())
+    user, way_in = world.internet.server(), member.latest("listening")["address"]
+    until(lambda: world.type(user, f"generate --join {way_in} --ids 1 --max-tokens 1").child.wait(PATIENCE) == 0)
+    assert is_answered(world, user, way_in)
+
+
 STORIES = [
+    a_public_founder_follows_the_name_that_she_announces,
     data_alone_asks_of_the_local_network_what_it_last_did,
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,

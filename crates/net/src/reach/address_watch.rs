@@ -132,9 +132,12 @@ impl AddressWatch {
         self.doubt.get_or_insert_with(|| Doubt::ConnectionBroke(self.rested.max(Instant::now() + CALL_WAIT)));
     }
 
-    /// Its owner is believed without a probe.
+    /// Its owner is believed without a probe. Port 0 leaves the port as it is.
     pub fn on_told(&mut self, at: SocketAddr) {
-        self.told = Some(at);
+        if at.port() != 0 {
+            self.bound.set_port(at.port());
+        }
+        self.told = Some((at.ip(), self.bound.port()).into());
     }
 
     /// A call from this machine, as the peer's own client makes, says nothing of whether others can dial it. Nor does one from

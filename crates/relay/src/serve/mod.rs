@@ -6,6 +6,7 @@ mod data;
 mod door;
 mod founder;
 mod home;
+mod host_name;
 mod last_span;
 mod offer;
 mod place;
@@ -174,6 +175,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let is_probed = options.announce.is_none() && !node.is_founder();
     let seeks_address = options.announce.is_none() && options.listen.ip().is_unspecified();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
+    if let Some((text, announced)) = place.announce_text.clone().zip(place.announce) {
+        tokio::spawn(host_name::follow(text, announced, peer.mover()));
+    }
     memory.pin_place(&peer, place.listen, place.announce, place.announce_text, place.lan)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
