@@ -364,7 +364,19 @@ def a_public_founder_follows_the_name_that_she_announces(world):
     assert is_answered(world, user, way_in)
 
 
+def a_founder_on_all_of_ipv6_takes_ipv4_too(world):
+    for own_ipv6 in [[], ["address add 2001:db8::5/64 dev up0 nodad"]]:
+        ada = world.internet.server()
+        if "inet6" not in ada.run("ip", "address", "show", "lo"):
+            pytest.skip("the kernel has no IPv6")
+        ada.ip(*own_ipv6)
+        founder = started(world, ada, f"serve --model {MODEL} --listen [::]:4001")
+        assert is_answered(world, world.internet.server(), f"{ada.public_ip}:4001")
+        assert ("2001:db8::5" if own_ipv6 else ada.public_ip) in founder.latest("listening")["address"]
+
+
 STORIES = [
+    a_founder_on_all_of_ipv6_takes_ipv4_too,
     a_public_founder_follows_the_name_that_she_announces,
     data_alone_asks_of_the_local_network_what_it_last_did,
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
