@@ -375,7 +375,45 @@ def a_founder_on_all_of_ipv6_takes_ipv4_too(world):
         assert ("2001:db8::5" if own_ipv6 else ada.public_ip) in founder.latest("listening")["address"]
 
 
+def founder_with_only(world, interface):
+    """Gives her, a machine on that interface's network, and what connects her to the internet."""
+    ada, other = world.internet.machine(), world.internet.machine()
+    ada.public_ip, other.public_ip = "10.1.0.200", "172.30.0.2"
+    ada.plug(other, interface, "172.30.0.1", other.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    return founder, other, lambda: world.internet.core.plug(ada, "late", "10.0.0.1", ada.public_ip)
+
+
+def a_founder_leaves_a_vpn_that_was_up_before_her_network(world):
+    founder, _, connect_her = founder_with_only(world, "wg0")
+    connect_her()
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+
+
+def but_not_one_that_her_friends_have_come_by(world):
+    founder, ben, connect_her = founder_with_only(world, "wg0")
+    assert is_answered(world, ben, founder.latest("invitation")["invitation"])
+    connect_her()
+    time.sleep(3)
+    assert "address has changed" not in founder.said()
+
+
+def a_founder_leaves_a_bridge_with_an_unusual_name(world):
+    founder, _, connect_her = founder_with_only(world, "guests")
+    connect_her()
+    time.sleep(5)
+    if len(founder.events("invitation")) == 1:
+        raise Missed()
+
+
 STORIES = [
+    pytest.param(
+        a_founder_leaves_a_bridge_with_an_unusual_name,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-bridge-with-an-unusual-name.md"),
+    ),
+    a_founder_leaves_a_vpn_that_was_up_before_her_network,
+    but_not_one_that_her_friends_have_come_by,
     a_founder_on_all_of_ipv6_takes_ipv4_too,
     a_public_founder_follows_the_name_that_she_announces,
     data_alone_asks_of_the_local_network_what_it_last_did,
@@ -402,10 +440,7 @@ STORIES = [
         a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade,
         marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/invite-an-upgraded-founder-passes-for-a-member.md"),
     ),
-    pytest.param(
-        a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
-        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-founder-keeps-her-first-network.md"),
-    ),
+    a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
     pytest.param(
         a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
         marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/lan-a-secure-router-keeps-the-old-address.md"),
