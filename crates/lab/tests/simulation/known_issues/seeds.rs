@@ -9,7 +9,7 @@ fn real() -> Options {
     Options { drafts: true, real_transport: true, patient: true, ..Options::default() }
 }
 
-fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
+pub fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
     for redraw in 0..REDRAWS {
         for (seed, options) in seeds {
             let problems = fuzz::trial(*seed, &Options { redraw, ..options.clone() }).unwrap().problems;
@@ -26,11 +26,4 @@ fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
 #[should_panic(expected = "shows Overtaken")]
 fn no_newcomer_passes_a_starving_session_in_a_storm() {
     never_show(Symptom::Overtaken, &[(620443, real()), (621401, real())]);
-}
-
-// Known issue: journal/bugs/notices-a-hole-goes-unnamed-in-a-cut.md
-#[test]
-#[should_panic(expected = "shows HiddenHole")]
-fn a_hole_that_a_cut_makes_is_named_within_five_seconds() {
-    never_show(Symptom::HiddenHole, &[(611867, Options::default())]);
 }
