@@ -7,7 +7,7 @@ use crate::placement::blocks_with_fewer;
 use crate::{Message, Span, Time};
 
 impl Session {
-    /// Call it while no holder takes the `refused` blocks.
+    /// Call it while no holder takes the `refused` blocks, for its route or for its witness.
     pub(super) fn let_peers_move(&mut self, now: Time, shared: &mut Shared, refused: Span) {
         if now - self.released_peers < STARVING_LEASE / 3 {
             return;

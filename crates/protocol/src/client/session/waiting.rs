@@ -71,6 +71,9 @@ impl Session {
         } else if waited >= notice_after {
             let stall = self.notices.name(now, reason, self.verifier.queue(now, shared));
             self.count_starvation(now, shared, stall);
+            if let Stall::NoWitness(blocks) = stall {
+                self.let_peers_move(now, shared, blocks);
+            }
             if self.notices.announce(stall) {
                 self.tell(now, shared, SessionEvent::Stalled(stall));
             }
