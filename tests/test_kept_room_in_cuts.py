@@ -19,10 +19,10 @@ for line in urllib.request.urlopen(sys.argv[1] + "/v1/completions", json.dumps(b
 """
 
 
-def found(world, machine, listen=""):
+def found(world, machine, args="--step-ms 1"):
     founder = world.serve(world.internet.server(), f"--model {MODEL} --span 0 --listen 0.0.0.0:4001")
     world.flags = f"--join {founder.latest('listening')['address']}"
-    peer = world.serve(machine, f"{PEER} {listen}")
+    peer = world.start(machine, f"serve {PEER} {args}")
     world.until_served(world.internet.server(), [peer])
 
 
@@ -45,8 +45,17 @@ def a_paused_client_keeps_its_room_though_its_relay_ends_the_circuit(world):
     flow([answer], 100)
 
 
+def a_client_that_is_cut_off_keeps_its_room_though_its_ring_runs_on(world):
+    found(world, world.internet.server(), "--step-ms 20 --listen 0.0.0.0:4001")
+    [answer] = world.generate(world.internet.server(), 1, TOKENS)
+    flow([answer], 40)
+    world.internet.cut(answer.machine)
+    time.sleep(17)
+    assert not is_let_in(world)
+
+
 def a_hang_up_in_a_cut_frees_the_room_at_the_heal(world):
-    found(world, world.internet.server(), "--listen 0.0.0.0:4001")
+    found(world, world.internet.server(), "--step-ms 1 --listen 0.0.0.0:4001")
     machine = world.internet.server()
     url = world.start(machine, "gateway").latest("ready")["http"]
     with subprocess.Popen([*machine.prefix, sys.executable, "-c", STREAM, url, str(TOKENS)], stdout=subprocess.PIPE) as caller:
@@ -64,6 +73,7 @@ def a_hang_up_in_a_cut_frees_the_room_at_the_heal(world):
 
 STORIES = [
     a_paused_client_keeps_its_room_though_its_relay_ends_the_circuit,
+    a_client_that_is_cut_off_keeps_its_room_though_its_ring_runs_on,
     a_hang_up_in_a_cut_frees_the_room_at_the_heal,
 ]
 
