@@ -382,6 +382,9 @@ impl Session {
                 lineage,
             );
         }
+        if self.stream.is_open_ended && self.stream.delivered() > 0 {
+            shared.answer_lengths.on_ended(self.stream.delivered());
+        }
         self.stream.phase = Phase::Closed;
         self.notices.set_stall(None);
     }

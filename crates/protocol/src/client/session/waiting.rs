@@ -52,7 +52,7 @@ impl Session {
             && self.verifier.meets_a_shortage()
         {
             // A session under way would rather go on in the room that there is than wait for all that it may need.
-            if std::mem::take(&mut self.stream.reserves_limit) {
+            if self.stream.give_up_reserved_room() {
                 self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
             }
             self.fit_room_to_holders(now, shared);

@@ -1,5 +1,6 @@
 //! What a client's sessions have in common: its view of the swarm, its estimates, and its way out.
 
+mod answer_lengths;
 mod cache_sizes;
 mod closes;
 mod downlink_turns;
@@ -9,6 +10,7 @@ mod thin_links;
 
 use std::time::Duration;
 
+use self::answer_lengths::AnswerLengths;
 pub(super) use self::cache_sizes::Ceiling;
 use self::closes::Closes;
 use self::downlink_turns::DownlinkTurns;
@@ -52,6 +54,7 @@ pub(super) struct Shared {
     pub census: Census,
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
+    pub answer_lengths: AnswerLengths,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub random: Streams,
     pub secret: Secret,
@@ -93,6 +96,7 @@ impl Shared {
             census: Census::default(),
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::new(config.position_bytes),
+            answer_lengths: AnswerLengths::default(),
             outbox: Outbox::new(&config),
             random: Streams::new(config.seed),
             secret: Secret::of_node(&*config.keys, config.seed),
