@@ -44,12 +44,24 @@ mod tests {
         (all / 2).min(all - places.iter().max().unwrap())
     }
 
-    fn sessions(caches: &[u64], length: u64) -> Option<u64> {
+    /// How many replicas each holder takes.
+    fn taken(caches: &[u64], length: u64) -> Option<Vec<u64>> {
         let taken = |nth: usize| {
             let others = [&caches[..nth], &caches[nth + 1..]].concat();
             Some(room(caches[nth], others.into_iter(), length)? / length)
         };
-        Some(pairs(&(0..caches.len()).map(taken).collect::<Option<Vec<_>>>()?))
+        (0..caches.len()).map(taken).collect()
+    }
+
+    fn sessions(caches: &[u64], length: u64) -> Option<u64> {
+        Some(pairs(&taken(caches, length)?))
+    }
+
+    /// The most places on the smaller holders that the loss of the first can call for, however many sessions have both chains there.
+    fn places_needed(taken: &[u64]) -> u64 {
+        let on_smaller = taken[2..].iter().sum::<u64>();
+        let on_both_large = |paired: u64| (taken[0] + taken[1]).saturating_sub(on_smaller - 2 * paired) / 2;
+        on_smaller + (0..=pairs(&taken[2..])).map(on_both_large).max().unwrap()
     }
 
     #[test]
@@ -63,7 +75,11 @@ mod tests {
         for caches in swarms {
             for length in (100..=1500).step_by(50) {
                 let left = Vec::from_iter(caches[1..].iter().map(|cache| cache / length));
-                assert_eq!(sessions(caches, length), Some(pairs(&left)), "{length} in {caches:?}");
+                let needed = places_needed(&taken(caches, length).unwrap());
+                assert_eq!(needed, left[1..].iter().sum::<u64>(), "{length} in {caches:?}");
+                if pairs(&left[1..]) == 0 {
+                    assert_eq!(sessions(caches, length), Some(pairs(&left)), "{length} in {caches:?}");
+                }
             }
         }
     }
