@@ -88,3 +88,28 @@ fn verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one(
         assert!(longest_pause_ms(story) < 10_000, "no room was kept in {caches:?}");
     }
 }
+
+#[test]
+fn so_do_they_however_their_chains_are_paired() {
+    let swarms: [&[u32]; 4] =
+        [&[8192, 8192, 2048, 2048], &[8192, 8192, 2048, 2048, 2048], &[8192, 8192, 4096, 4096], &[8192; 4]];
+    for caches in swarms {
+        // The two large holders are the quickest, so the first answers take both, and later ones neither.
+        let speed = |nth| format!("peers.{nth}.step_ms={}", if nth < 2 { 8 } else { 24 });
+        let speeds = Vec::from_iter((0..caches.len()).map(speed));
+        let mut settings = vec![
+            "load.prompt_tokens={ median = 500, sigma = 0, max = 500 }",
+            "load.output_tokens=[500, 500]",
+            "events.0.sessions=16",
+            "events.0.for_s=16",
+            "network.rtt_ms=[[100]]",
+        ];
+        settings.extend(speeds.iter().map(String::as_str));
+        let mut story =
+            story(&vec![[0, 8]; caches.len()], &settings, |nth| format!("cache_positions={}", caches[nth]));
+        story.simulation.run_for(16.0);
+        let large = story.simulation.director().holders_of(0).next().unwrap();
+        story.simulation.strike(large, Fault::Crash);
+        assert!(longest_pause_ms(story) < 10_000, "no room was kept in {caches:?}");
+    }
+}
