@@ -140,7 +140,7 @@ impl Peer {
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         (node.address_watch, node.reach.lacks_port) = (watch, lacks_port);
-        node.on_loopback = follows_swarm.then_some(OnLoopback { guests: options.guests });
+        node.on_loopback = follows_swarm.then_some(OnLoopback { socket, guests: options.guests });
         node.ledger = options.ledger.clone();
         node.set_stride(stride);
 

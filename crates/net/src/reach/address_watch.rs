@@ -139,6 +139,14 @@ impl AddressWatch {
         self.has_moved |= !is_local(self.bound);
     }
 
+    /// What it announces, if that is a private address of its own machine, at which some node has reached it.
+    pub fn found_at_home(&self) -> Option<SocketAddr> {
+        let is_found = !self.is_given && !self.options.is_founder();
+        self.announced.filter(|&at| {
+            is_found && is_private_ip(at.ip()) && scope(at.ip()) == Scope::Network && is_local(at)
+        })
+    }
+
     pub fn set_join(&mut self, join: &[JoinAddress]) {
         self.options.join = join.to_vec();
     }

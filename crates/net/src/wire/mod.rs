@@ -49,8 +49,8 @@ pub enum WireEvent {
     Listens(NodeId, SocketAddr),
     Message(NodeId, SourceIp, Message),
     Lost(NodeId),
-    /// Messages wait for a relayed peer, which has to be dialed through this relay.
-    Wanted(NodeId, Contact),
+    /// Messages wait for a relayed peer, which has to be dialed through this relay, unless it answers at its home.
+    Wanted(NodeId, Contact, Option<SocketAddr>),
     /// A heartbeat has said at which address the other side sees this node.
     Seen(ConnectionId, SocketAddr),
     /// A client has been greeted by a node that has not shown itself to be on this machine.

@@ -13,7 +13,7 @@ use relay_protocol::{Address, Message, NodeId, Time};
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Wire, WireEvent};
-use crate::address::circuit_relay;
+use crate::address::{circuit_relay, home_of};
 use crate::settings::{DIAL_TIMEOUT, FAR, SILENCE};
 use crate::transport::{Acknowledged, Descriptor};
 use crate::{Repeats, is_repeated};
@@ -153,7 +153,7 @@ impl Wire {
             if let Some(relay) = circuit_relay(&address)
                 && self.dial_limit.admit(Way::Circuit(node), cause, Instant::now())
             {
-                self.events.push_back(WireEvent::Wanted(node, relay.0));
+                self.events.push_back(WireEvent::Wanted(node, relay.0, home_of(&address)));
             }
         }
         has_dialed

@@ -10,8 +10,10 @@ use std::{fs, io, thread};
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
-use relay_net::{Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name};
-use relay_protocol::PeerState;
+use relay_net::{
+    Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, home_of, peer_name,
+};
+use relay_protocol::{Contact, PeerState};
 
 use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
@@ -396,9 +398,11 @@ impl Memory {
     ) -> anyhow::Result<()> {
         let adverts = client.known_peers().await;
         let present = adverts.iter().filter(|advert| advert.state != PeerState::Gone);
-        let mut peers = Vec::from_iter(present.map(|advert| JoinAddress(advert.contact.clone())));
-        // A relayed peer cannot be joined by.
-        peers.retain(|peer| peer.0.address.0.parse::<SocketAddr>().is_ok());
+        // A relayed peer can be joined by only at its home.
+        let way_in = |Contact { id, address }: &Contact| {
+            Some(JoinAddress::new(*id, address.0.parse().ok().or_else(|| home_of(address))?))
+        };
+        let peers = Vec::from_iter(present.filter_map(|advert| way_in(&advert.contact)));
         self.pin(flags, node)?;
         self.remember(peers).await;
         Ok(())
