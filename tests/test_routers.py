@@ -154,7 +154,19 @@ def housemates_serve_other_homes_by_their_founder_and_their_own_without_her(worl
     check(world.generate(machines[2], 1, tokens=40), tokens=40)
 
 
+def a_relayed_peer_finds_its_only_relay_again_on_another_port(world):
+    founder, ben, cy = friends(world, [world.internet.server(), world.internet.home(is_punchable=False)])
+    founder.child.kill()
+    until(lambda: cy.latest("circuit")["host"] == ben.latest("listening")["peer"])
+    ben.child.kill()
+    ben.child.wait()
+    port = ben.latest("listening")["address"].split("/")[4]
+    world.type(ben.machine, f"serve --model seeded:2 --span 0 --listen 0.0.0.0:{port}").latest("listening")
+    world.type(ben.machine, ben.args).latest("complete")
+
+
 STORIES = [
+    a_relayed_peer_finds_its_only_relay_again_on_another_port,
     housemates_serve_other_homes_by_their_founder_and_their_own_without_her,
     peers_on_loopback_serve_their_own_machine_without_their_founder,
     a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
@@ -162,10 +174,7 @@ STORIES = [
     so_it_does_where_its_machine_cannot_call_its_own_outside_address,
     a_link_outlasts_a_cut_with_no_relay_left,
     a_link_that_timed_out_before_the_last_relay_left_is_made_again,
-    pytest.param(
-        a_friend_whose_port_was_taken_is_found_without_the_founder,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),
-    ),
+    a_friend_whose_port_was_taken_is_found_without_the_founder,
     a_peer_takes_a_relay_if_its_router_gets_another_address_once_the_founder_is_gone,
     a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while,
 ]

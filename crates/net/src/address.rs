@@ -20,6 +20,17 @@ impl JoinAddress {
     pub fn new(id: NodeId, socket: SocketAddr) -> JoinAddress {
         JoinAddress(Contact { id, address: Address(socket.to_string().into()) })
     }
+
+    /// Where the node is if it has come back and found its port taken.
+    pub fn on_spare_port(&self) -> Option<JoinAddress> {
+        Some(JoinAddress::new(self.0.id, spare_socket(self.0.address.0.parse().ok()?)?))
+    }
+}
+
+/// Where a peer goes if its `usual` port is taken, so that friends whom it cannot dial can find it. One on loopback has none such.
+/// Systems hand out no ports of this range by themselves.
+pub fn spare_socket(usual: SocketAddr) -> Option<SocketAddr> {
+    (!usual.ip().is_loopback()).then(|| (usual.ip(), 10_000 + usual.port().wrapping_add(1) % 10_000).into())
 }
 
 impl FromStr for JoinAddress {

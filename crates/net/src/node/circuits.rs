@@ -8,11 +8,15 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
+use crate::JoinAddress;
 use crate::address::{socket_of, source_of};
 use crate::dht::Dht;
 use crate::reach::{AddressWatch, CircuitsEvent, is_private_ip, start_detours};
 use crate::transport::is_dialer;
 use crate::wire::HEARTBEAT_EVERY;
+
+/// A peer that finds no relay tries the spare ports of so many acquaintances too.
+const MOST_SPARES: usize = 8;
 
 /// A peer that announces loopback only because the nodes that it joined by were there.
 pub struct OnLoopback {
@@ -151,10 +155,12 @@ impl<M: Machine> Node<M> {
         for (relayed_peer, relay) in self.reach.home_dials.take_late() {
             self.dial_through(relayed_peer, relay, None);
         }
+        let lost = self.acquaintances.iter().take(if self.reach.lacks_relay() { MOST_SPARES } else { 0 });
+        let spares = Vec::from_iter(lost.filter_map(JoinAddress::on_spare_port));
         self.reach.on_heartbeat(
             &mut self.swarm,
             &mut self.wire,
-            self.acquaintances.iter().chain(&self.joined_by),
+            self.acquaintances.iter().chain(&self.joined_by).chain(&spares),
         );
         self.swarm_source.wake();
     }

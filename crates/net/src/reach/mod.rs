@@ -262,7 +262,7 @@ impl Reach {
         }
     }
 
-    fn lacks_relay(&self) -> bool {
+    pub fn lacks_relay(&self) -> bool {
         matches!(&self.reachability, Reachability::RelayedPeer(it) if it.lacks_relay(Instant::now()))
     }
 

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 
-use relay_net::{JoinAddress, is_private_ip};
+use relay_net::{JoinAddress, is_private_ip, spare_socket};
 
 use super::REVIEW_EVERY;
 use crate::flags::Sockets;
@@ -69,7 +69,7 @@ impl Place {
         Place { is_published: true, ..self }
     }
 
-    /// Where to listen. Unless that is given, it is the last run's port if free, so that those who remember this peer find it again.
+    /// Where to listen. Unless that is given, it is the last run's port or else its spare, so that those who remember this peer find it again.
     pub async fn socket(&self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
         let (default, last) = (default_socket(join).ip(), memory.socket());
         let ip = match (self.listen, last) {
@@ -86,7 +86,8 @@ impl Place {
         let chosen = self.listen.filter(|chosen| chosen.port() != 0);
         let wanted = SocketAddr::new(ip, chosen.or(last).map_or(0, |socket| socket.port()));
         let is_needed = chosen.is_some() && self.is_published;
-        if is_needed || TcpListener::bind(wanted).is_ok() { wanted } else { (ip, 0).into() }
+        let mut known = [wanted].into_iter().chain(spare_socket(wanted));
+        known.find(|socket| is_needed || TcpListener::bind(socket).is_ok()).unwrap_or((ip, 0).into())
     }
 }
 
