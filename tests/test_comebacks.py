@@ -407,7 +407,26 @@ def a_founder_leaves_a_bridge_with_an_unusual_name(world):
         raise Missed()
 
 
+def an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored(world):
+    ada, key = world.internet.server(), world.folder / "ada/swarm.key"
+    found, earlier = f"serve --invite --model {MODEL} --data {key.parent}", []
+    for _ in range(2):
+        stop(founder := started(world, ada, found))
+        earlier.append((founder.latest("invitation")["invitation"], key.read_bytes()))
+        key.unlink()
+    stop(newest := started(world, ada, found))
+    for old, _ in earlier:
+        refused = world.type(ada, f"{found} --join {old}")
+        until(lambda refused=refused: refused.events("invitation") or "nobody would be shut out" in refused.said())
+        assert not refused.events("invitation") and refused.child.wait(PATIENCE) == 2
+    stop(again := started(world, ada, found))
+    assert again.latest("invitation")["invitation"] == newest.latest("invitation")["invitation"]
+    key.write_bytes(earlier[0][1])
+    started(world, ada, f"{found} --join {earlier[0][0]}")
+
+
 STORIES = [
+    an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored,
     pytest.param(
         a_founder_leaves_a_bridge_with_an_unusual_name,
         marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-bridge-with-an-unusual-name.md"),

@@ -113,9 +113,14 @@ impl Memory {
             .map_or(Some(false), |pin| pin.is_own_key)
     }
 
-    /// It is to found a swarm, whichever it had joined.
-    pub fn forget_join(&mut self) {
+    pub fn has_retired(&self, key: SwarmKey) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.retired_keys.contains(&key_hash(key)))
+    }
+
+    /// Its own key is gone. It is to found a swarm with a new one, whichever it had joined.
+    pub fn retire_key(&mut self) {
         if let Some(pin) = &mut self.pin {
+            pin.retired_keys.extend(pin.key_hash.clone());
             (pin.join, pin.answered) = Default::default();
         }
     }
@@ -343,6 +348,7 @@ impl Memory {
             commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
+            retired_keys: self.pin.as_ref().map(|pin| pin.retired_keys.clone()).unwrap_or_default(),
             is_own_key: Some(flags.is_own_key && self.is_binding),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),

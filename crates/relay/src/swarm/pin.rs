@@ -29,6 +29,9 @@ pub struct Pin {
     /// Whether this folder kept that key as a founder's. `join` does not tell, since a founder may come back by a friend's invitation.
     /// Earlier releases did not say.
     pub is_own_key: Option<bool>,
+    /// The hashes of the keys that this folder's founder has replaced, to shut somebody out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_keys: Vec<String>,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     pub join: Vec<String>,
     /// The nodes that have answered at those of `join` that name none, the latest first.
