@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -29,6 +29,9 @@ pub const PEERS_FOLDER: &str = "peers";
 
 /// Of the nodes that have answered at named addresses. Older ones are forgotten.
 const MOST_ANSWERED: usize = 8;
+
+/// A peer that can start without its model's web server waits so long for it.
+const WEB_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The default remembers nothing.
 #[derive(Default)]
@@ -165,9 +168,25 @@ impl Memory {
     }
 
     /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
+    /// And if its manifest is here too, a slow server is left to [`wait_for_web`](Self::wait_for_web).
     pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
         let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
-        read_outline(spec, pin.and_then(|pin| pin.commit.as_deref()))
+        let commit = pin.and_then(|pin| pin.commit.clone());
+        if pin.is_none() || self.open_fetched(Path::new("")).is_none() {
+            return read_outline(spec, commit.as_deref());
+        }
+        let ((answer, answered), asked) = (mpsc::channel(), spec.clone());
+        thread::spawn(move || drop(answer.send(read_outline(&asked, commit.as_deref()))));
+        answered.recv_timeout(WEB_PATIENCE).unwrap_or_else(|_| {
+            let path = spec.without_secrets().into();
+            Err(ModelError::Unusable { path, problem: "its server has yet to answer".into() })
+        })
+    }
+
+    /// The pinned checkpoint, without its own files.
+    fn open_fetched(&self, weights: &Path) -> Option<Model> {
+        let (pin, manifest) = (self.pin.as_ref()?, read(&self.folder.as_ref()?.join(MANIFEST_FILE))?);
+        Checkpoint::fetched(&pin.model, pin.manifest?, manifest, weights).ok().map(Model::from)
     }
 
     /// If `model` was opened without its files on the web, a thread asks for them until it has them.
@@ -190,8 +209,11 @@ impl Memory {
 
     /// The pinned model, if that came from `spec`, whose server has just failed with `error`.
     pub fn open_despite(&self, error: ModelError, spec: &ModelSpec, weights: &Path) -> anyhow::Result<Model> {
-        let pinned = if self.came_from_web(spec) { self.open_model(weights)? } else { None };
-        Ok(pinned.ok_or(error)?)
+        let Some(pinned) = self.open_fetched(weights).filter(|_| self.came_from_web(spec)) else {
+            return Err(error.into());
+        };
+        warn(&error);
+        Ok(pinned)
     }
 
     /// The error for a swarm that runs `theirs`, which is not the pinned model.
@@ -211,11 +233,9 @@ impl Memory {
     /// The pinned model, with fetched weights in `weights`.
     pub fn open_model(&self, weights: &Path) -> anyhow::Result<Option<Model>> {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
-        let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
-        // Without a word, the only holder would wait for weights that nobody has.
-        let warn = |error: &ModelError| {
-            tracing::warn!("{error}; meanwhile its weights must come from --data or other peers")
-        };
+        if pin.manifest.is_none() {
+            return open_built_in(&pin.model).map(Some);
+        }
         let own =
             pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).inspect_err(warn).ok());
         if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
@@ -225,10 +245,7 @@ impl Memory {
                 changed(file.display(), folder)
             );
         }
-        let fetched = || {
-            let manifest = read(&folder.join(MANIFEST_FILE))?;
-            Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
-        };
+        let fetched = || self.open_fetched(weights);
         let with_web = || {
             let (web, model) = (pin.web.as_ref()?, fetched()?);
             self.outline(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
@@ -473,6 +490,11 @@ impl Memory {
         let _ = (!relay_disk::holds(&path, bytes)).then(save);
         Ok(())
     }
+}
+
+/// Without a word, the only holder would wait for weights that nobody has.
+fn warn(error: &ModelError) {
+    tracing::warn!("{error}; meanwhile its weights must come from --data or other peers");
 }
 
 /// A commit is gone once its history is squashed. The latest may have the same files, which their hashes will show.
