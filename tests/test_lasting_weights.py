@@ -123,3 +123,12 @@ def test_a_running_holder_gives_its_copies_once_its_file_is_overwritten(world):
     assert world.answers()
     world.stock(world.folder / "newcomer", "0..8")
     assert parts(world.folder / "newcomer") == world.parts
+
+
+def test_a_founder_reads_a_file_that_comes_after_her_start(world):
+    world.founder.kill()
+    away = (world.folder / "model").rename(world.folder / "away")
+    world.founder = world.swarm.keep(Process(f"serve --span 0 --data {world.folder}/first"))
+    away.rename(world.folder / "model")
+    world.stock(world.folder / "newcomer", "0..8")
+    assert parts(world.folder / "newcomer") == world.parts

@@ -38,7 +38,7 @@ impl Checkpoint {
     /// The blocks that could be loaded with no fetch, in order. It goes by the files' lengths, and so misses damage.
     pub fn stored_blocks(&self) -> Vec<u16> {
         let is_stored = |part: Part| match (self.origin.get(), &self.store) {
-            (Some(Origin { is_remote: false, .. }), _) => true,
+            (Some(Origin { is_remote: false, .. }), None) => true,
             (_, Some(store)) => {
                 fs::metadata(store.path(part)).is_ok_and(|file| file.len() >= self.manifest.part(part).bytes)
             }

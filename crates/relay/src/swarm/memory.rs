@@ -189,15 +189,15 @@ impl Memory {
         Checkpoint::fetched(&pin.model, pin.manifest?, manifest, weights).ok().map(Model::from)
     }
 
-    /// If `model` was opened without its files on the web, a thread asks for them until it has them.
+    /// If `model` was opened without its files, on the web or on a disk that was not mounted yet, a thread asks for them until it has them.
     pub fn wait_for_web(&self, model: Arc<Model>) {
         let is_without = model.checkpoint().is_some_and(|it| it.is_fetched() && !it.is_on_the_web());
-        let Some(Pin { web: Some(spec), commit, .. }) = self.pin.clone().filter(|_| is_without) else {
-            return;
-        };
+        let Some(Pin { web, file, commit, .. }) = self.pin.clone().filter(|_| is_without) else { return };
+        let Some(spec) = web.or(file.map(ModelSpec::Path)) else { return };
+        let most_doublings = if spec.is_remote() { 8 } else { 4 };
         thread::spawn(move || {
             for doublings in 1.. {
-                thread::sleep(Duration::from_secs(1 << doublings.min(8)));
+                thread::sleep(Duration::from_secs(1 << doublings.min(most_doublings)));
                 if let Ok(files) = read_outline(&spec, commit.as_deref())
                     && model.checkpoint().is_some_and(|it| it.set_origin(files).is_ok())
                 {
