@@ -425,7 +425,22 @@ def an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored(wor
     started(world, ada, f"{found} --join {earlier[0][0]}")
 
 
+def a_founder_announces_a_spare_port_until_the_router_has_let_go_of_her_own(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    daemon, founder = world.internet.processes[-1], started(world, ada, f"serve --invite --model {MODEL}")
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    until(lambda: f"new address, {CLAIMED}:14002" in founder.said())
+    key, user = next(world.folder.rglob("swarm.key")), world.internet.server()
+    assert is_answered(world, user, f"{ada.public_ip}:14002 --swarm-key {key}")
+    daemon.kill(), daemon.wait()
+    router.run("nft", "flush chain inet filter prerouting_miniupnpd")
+    world.internet.processes.append(subprocess.Popen(daemon.args, stderr=subprocess.DEVNULL))
+    until(lambda: f"new address, {CLAIMED}:4001" in founder.said(), 2 * PATIENCE)
+    assert is_answered(world, user, f"{ada.public_ip}:4001 --swarm-key {key}")
+
+
 STORIES = [
+    a_founder_announces_a_spare_port_until_the_router_has_let_go_of_her_own,
     an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored,
     pytest.param(
         a_founder_leaves_a_bridge_with_an_unusual_name,
@@ -460,10 +475,7 @@ STORIES = [
         marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/invite-an-upgraded-founder-passes-for-a-member.md"),
     ),
     a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
-    pytest.param(
-        a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
-        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/lan-a-secure-router-keeps-the-old-address.md"),
-    ),
+    a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
 ]
 
 
