@@ -232,10 +232,60 @@ def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_templat
     assert ours(model, [{"messages": [said("tool", text + "<table>")]}]) == [[opening, *plain.encode(text).ids, table, end]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-kimi-gets-tools-as-json.md")
 def test_kimi_is_given_its_tools_as_typescript(tmp_path):
     model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
     assert "city: string" in spell(ours(model, [CHATS["tools"]])[0])
+
+
+# What Moonshot's own encoder wrote for the schema below.
+TYPESCRIPT = """\
+# Tools
+
+## functions
+namespace functions {
+interface City {
+  // Its name
+  city: string
+}
+// Looks it up
+type f = (_: {
+  // minItems: 1
+  where: Array<
+    // One
+
+    // or more
+    City
+  >,
+  // Default: False
+  exact?: boolean,
+  how?: {
+    // In hours
+    // Default: 1e-05
+    step?: number
+  },
+  // Default: "C"
+  unit?: "C" | None | number | {},
+  [k: string]: never
+}) => any;
+}
+"""
+
+
+def test_kimi_s_typescript_is_moonshot_s_and_gives_way_to_sorted_json_where_that_does(tmp_path):
+    schema = {
+        "type": "object", "required": ["where"], "additionalProperties": False, "$defs": {"City": CITY},
+        "properties": {
+            "where": {"type": "array", "minItems": 1, "items": {"$ref": "#/$defs/City", "description": "One\n\nor more"}},
+            "unit": {"anyOf": [{"enum": ["C", None]}, {"type": ["integer", "object"]}], "default": "C"},
+            "exact": {"type": "boolean", "default": False},
+            "how": STEP,
+        },
+    }
+    model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
+    tools = [{"name": "f", "description": "Looks it up", "parameters": it} for it in [schema, {"properties": {"x": {"oneOf": []}}}]]
+    typed, untyped = map(spell, ours(model, [{"messages": [ASK], "tools": [tool]} for tool in tools]))
+    assert f"tools: {TYPESCRIPT}\n" in typed
+    assert 'tools: [{"function": {"description": "Looks it up", "name": "f"' in untyped
 
 
 HARMONY = """\

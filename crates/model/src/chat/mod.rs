@@ -19,6 +19,7 @@ mod template;
 mod thought_budget;
 mod thoughts;
 mod turn;
+mod typescript;
 
 use crate::{InputError, Model};
 use serde::Deserialize;

@@ -51,7 +51,7 @@ pub fn to_value(json: Json) -> Value {
 }
 
 /// Python's `str`.
-fn text(value: &Value) -> String {
+pub fn text(value: &Value) -> String {
     let repr = |it: &Value| if it.kind() == ValueKind::String { format!("{it:?}") } else { text(it) };
     let field = |key: &Value| format!("{}: {}", repr(key), repr(&value.get_item(key).unwrap_or_default()));
     let each = |write: &dyn Fn(&Value) -> String| {
