@@ -133,6 +133,7 @@ EXPRESSIONS = [
     ]),
     "{1: 2, none: 3, false: 4} | tojson",
     "x", "x | string", "x.b[0]", "x.b[1] | string", "x.b[0] | trim", "x.b | join(' ')", "0.00001", "(0.00001,)",
+    "x.b[0] ~ x.b[1] ~ missing ~ none ~ true", "'a' ~ x", "x.b[3] * 2 ~ x.b | first",
     *(f"{value} is {test}" for value in ["none", "'a'", "x", "x.b", "1", "missing"] for test in ["iterable", "sequence"]),
     "blank | trim", "blank.strip()", "blank.lstrip()", "blank.rstrip()", "'xax' | trim('x')", "'xax'.strip('x')",
 ]
@@ -338,6 +339,5 @@ def test_an_answer_that_mentions_the_end_of_thoughts_is_shown_whole(tmp_path):
     assert [*map(spell, ours(model, chats))] == [f"[assistant]{answer}"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-a-joined-float-has-no-exponent.md")
 def test_a_float_that_is_joined_to_a_text_is_written_as_python_does(tmp_path):
     assert_same(write_model(tmp_path, "{{ messages[0].content ~ 0.00000025 }}"), {"joined": {"messages": [ASK]}})
