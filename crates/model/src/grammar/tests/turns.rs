@@ -171,3 +171,22 @@ fn a_forced_bare_call_has_all_the_spellings_of_a_free_one() {
         assert_eq!(llama.read(&request, "Yes.").is_some(), choice == "auto");
     }
 }
+
+#[test]
+fn a_bare_call_after_words_counts_only_if_the_turn_ends_with_it() {
+    let llama = llama3();
+    assert_eq!(llama.read(&with_city(), &format!("Sure.\n\n{BARE_CALL}")), called("", "Sure.", &[oslo()]));
+    let example = format!("As in\n{BARE_CALL}\nor so.");
+    assert_eq!(
+        llama.read(&with_city(), &format!("{example}\n{BARE_CALL}\n")),
+        called("", &example, &[oslo()])
+    );
+    for text in [
+        example,
+        format!("```\n{BARE_CALL}\n```"),
+        format!("So\n{}", BARE_CALL.replace("\"Oslo\"", "1")),
+        "So \n".into(),
+    ] {
+        assert_eq!(llama.read(&with_city(), &text), said("", &text));
+    }
+}
