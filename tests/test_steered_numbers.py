@@ -102,3 +102,8 @@ def test_a_valid_number_gets_no_decimals_in_place_of_a_forbidden_token(talker, b
 
 def test_digits_in_a_string_are_no_number(talker):
     assert going_on(talker, '"3.1', {"enum": ["3.1", "3.12"]}, '.2"}') == '2"}'
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-a-number-out-of-bounds-fails.md")
+def test_a_model_that_was_not_told_the_bounds_is_led_within_them(talker):
+    assert going_on(talker, "", SHARE, "9}0") != "schema_not_followed"

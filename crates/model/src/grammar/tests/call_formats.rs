@@ -137,3 +137,16 @@ fn minicpm_s_cdata_is_no_part_of_a_string() {
         assert_eq!(read(&schema, "<![CDATA[7]]>"), None);
     }
 }
+
+// Known issue: journal/bugs/grammar-minicpm-s-lists-must-be-json.md
+#[test]
+#[should_panic(expected = "left: None")]
+fn a_list_may_be_written_as_python_does_if_the_template_writes_it_so() {
+    let minicpm =
+        in_tags("'<function ' + f.name + '>'", "'<param ' ~ k ~ '>' ~ v ~ '</param>'", "'</function>'", "");
+    let request = with_tools(json!({"properties": {"x": {"type": "array"}}}));
+    assert_eq!(
+        minicpm.read(&request, "<function f><param x>['a']</param></function>"),
+        called("", "", &[("f", json!({"x": ["a"]}))])
+    );
+}
