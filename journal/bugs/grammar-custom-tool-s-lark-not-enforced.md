@@ -14,4 +14,4 @@ The first try respelt each terminal with JSON's escapes. It failed on a line and
 
 **Test.** `test_a_custom_tool_s_input_follows_its_grammar` in `tests/test_constraints.py`, and `tests/test_lark.py`.
 
-**Cost.** The prompt shows the pattern too. Under a grammar that recurs, a wrong input ends the request, where the tool could have told the model.
+**Cost.** The prompt shows the pattern too. As under any grammar, an invalid input is led to a valid one: a patch cannot have an empty line, though its tool might forgive that. Under a grammar that recurs, a wrong input ends the request, where the tool could have told the model.
