@@ -341,3 +341,10 @@ def test_an_answer_that_mentions_the_end_of_thoughts_is_shown_whole(tmp_path):
 
 def test_a_float_that_is_joined_to_a_text_is_written_as_python_does(tmp_path):
     assert_same(write_model(tmp_path, "{{ messages[0].content ~ 0.00000025 }}"), {"joined": {"messages": [ASK]}})
+
+
+def test_a_begun_json_string_keeps_the_space_that_its_template_would_trim(tmp_path):
+    model = write_model(tmp_path, FAMILIES["llama"])
+    inside, outside = (begun(CHATS["a question"], text) for text in ['{"city": "New ', '{"city": '])
+    prompts = ours(model, [chat | {"response_format": {"type": "json_object"}} for chat in [inside, outside]])
+    assert prompts == [[*theirs(model, **inside), ord(" ")], theirs(model, **outside)]

@@ -229,13 +229,14 @@ impl Chat {
         if self.must_not_call() {
             earlier.extend(calls.as_ref().and_then(CallFormat::plea_for_words));
         }
-        let (text, start) = match begun {
+        let (mut text, start) = match begun {
             Some(begun) => renderer.resume(&earlier, begun)?,
             None => renderer.open_turn(&earlier)?,
         };
         let lacks_names = renderer.lacks_names.get();
         let mut format = AnswerFormat::new(self, thoughts, start, calls);
         format.prompt_lacks_names = lacks_names;
+        format.restore_trimmed(&mut text);
         Ok((text, format))
     }
 
