@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use relay_protocol::*;
 
 use crate::bench::*;
@@ -224,6 +226,33 @@ fn a_nan_from_both_chains_keeps_neither_holder_from_surviving() {
     let due = after(&swarm, 10);
     ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, node(11))).is_right_but_for(&[ALL]);
     assert!(swarm.now < due);
+}
+
+#[test]
+fn a_full_swarm_that_has_just_lost_a_second_holder_is_busy() {
+    for seed in 0..100 {
+        let (mut swarm, mut rng) = (honest(&[FRONT, FRONT, BACK, BACK]), SmallRng::seed_from_u64(seed));
+        ask(&mut swarm, Request { prompt: vec![2; 8], ..by_default() }, &[]).is_right_but_for(&[]);
+        swarm.client.handle(swarm.now, Input::Lost(node(13)));
+        let answer = ask_while(&mut swarm, by_default(), &[], |swarm, _, it| match &it.message {
+            _ if involves(it, node(13)) => false,
+            // The others have room now and then.
+            Message::Status(status) if it.from == node(10) || rng.random_bool(0.7) => {
+                let reason = Refusal::Full(if it.from == node(12) { BACK } else { FRONT });
+                swarm.deliver(Envelope {
+                    message: Message::Refused { id: status.id, reason, load: status.load },
+                    ..*it
+                });
+                false
+            }
+            _ => true,
+        });
+        assert!(
+            matches!(answer.error(), Some(GenerateError::Busy { .. })),
+            "seed {seed}: {:?}",
+            answer.error()
+        );
+    }
 }
 
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md

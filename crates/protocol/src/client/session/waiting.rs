@@ -255,6 +255,13 @@ impl Session {
                 {
                     GenerateError::NoWitness { blocks }
                 }
+                // A second holder that it lacks just now would not have stopped it.
+                (busy @ GenerateError::Busy { .. }, _)
+                    if matches!(reason, WaitReason::Refused { is_full: true, .. })
+                        && self.stream.request.trusts_sole_holders =>
+                {
+                    busy
+                }
                 (error, _) => self.verifier.explain(shared, error),
             };
             return self.fail(now, shared, error);
