@@ -34,3 +34,21 @@ fn no_newcomer_passes_a_starving_session_in_a_storm() {
 fn a_hole_that_a_cut_makes_is_named_within_five_seconds() {
     never_show(Symptom::HiddenHole, &[(611867, Options::default())]);
 }
+
+fn liars_by_default() -> Options {
+    Options { liars: true, where_possible: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+#[test]
+#[should_panic(expected = "shows Stuck")]
+fn tokens_that_the_only_holder_contradicts_are_not_replayed_over_and_over() {
+    never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+#[test]
+#[should_panic(expected = "shows LongWait")]
+fn a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long() {
+    never_show(Symptom::LongWait, &[(831365, liars_by_default())]);
+}
