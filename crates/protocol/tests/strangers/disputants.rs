@@ -117,6 +117,43 @@ fn nor_does_that_visitor_stop_an_answer_that_has_lost_its_witness() {
     }
 }
 
+#[test]
+fn answers_that_no_verified_token_has_followed_decide_no_later_dispute() {
+    let mut swarm = honest(&[ALL, ALL]);
+    swarm.patience = Duration::from_secs(200);
+    ask_while(&mut swarm, by_default(), &[], |swarm, _, it| match it.message {
+        Message::Answers { stamp, first, .. } => {
+            swarm.deliver(Envelope {
+                message: Message::Answers { stamp, first, hashes: [0; 8].into() },
+                ..*it
+            });
+            false
+        }
+        _ => !matches!(it.message, Message::Outputs { .. }),
+    });
+    farewell(&mut swarm, 1);
+    join(&mut swarm, LIAR, ALL);
+    lacks_a_witness(ask(&mut swarm, by_default(), &IS_FAULTY));
+    farewell(&mut swarm, 0);
+    lacks_a_witness(ask(&mut swarm, by_default(), &IS_FAULTY));
+}
+
+#[test]
+fn nor_do_answers_count_for_blocks_that_their_peers_do_not_hold() {
+    let mut swarm = honest(&[FRONT, FRONT, BACK, BACK]);
+    swarm.sampling = Duration::from_millis(200);
+    let answer = ask_while(&mut swarm, by_default(), &[], |swarm, results, it| match it.message {
+        Message::Answers { first: 0, .. } => results > 2,
+        Message::Answers { stamp, ref hashes, .. } => {
+            let hashes = [0; 4].into_iter().chain(hashes.iter().copied()).collect();
+            swarm.deliver(Envelope { message: Message::Answers { stamp, first: 0, hashes }, ..*it });
+            false
+        }
+        _ => true,
+    });
+    answer.is_right_but_for(&[]);
+}
+
 // Known issue: journal/bugs/verifying-a-faulty-visitor-bars-the-honest-holder.md
 #[test]
 #[should_panic(expected = "the honest holder is barred")]

@@ -4,7 +4,8 @@
 //! outvoted. That finds every peer whose arithmetic is wrong, all in one round trip and with no replay. It does not find one
 //! that lies only when it pleases.
 //!
-//! Where holders differ and no other is left to ask, the answer decides on which two holders last agreed, in any of the client's sessions.
+//! Where holders differ and no other is left to ask, the answer decides on which two holders last agreed, in any of the client's sessions
+//! that then had a verified token.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(super) struct KnownAnswers {
     blocks: Vec<Answer>,
     /// Outvoted, and not yet dealt with.
     pub failed: Vec<NodeId>,
+    /// The answers that two holders have given since the last verified token. A block has one at most.
+    pub newly_agreed: Vec<(u16, u64)>,
     next_look: Time,
 }
 
@@ -66,6 +69,7 @@ impl KnownAnswers {
             takers: FxHashMap::default(),
             blocks,
             failed: Vec::new(),
+            newly_agreed: Vec::new(),
             next_look: Time::ZERO,
         }
     }
@@ -100,24 +104,17 @@ impl KnownAnswers {
     }
 
     /// Takes a peer's answers, for the blocks from `first` on.
-    pub fn mark(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        peer: NodeId,
-        asked: Time,
-        first: u16,
-        hashes: &[u64],
-    ) {
+    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
         let taker = self.takers.get_mut(&peer).filter(|taker| asked >= self.began && !taker.has_answered);
         let Some(taker) = taker else { return };
         taker.has_answered = true;
-        for ((block, answer), &hash) in (0..).zip(&mut self.blocks).skip(first.into()).zip(hashes) {
+        let answers = (0..).zip(&mut self.blocks).skip(first.into()).zip(hashes);
+        for ((block, answer), &hash) in answers.filter(|((block, _), _)| taker.span.contains(*block)) {
             match answer {
                 Answer::Known(known) => self.failed.extend((hash != *known).then_some(peer)),
                 Answer::Open(said) if said.iter().any(|&(_, other)| other == hash) => {
                     self.failed.extend(answer.settle(hash));
-                    shared.census.agreed_answers.insert(block, hash);
+                    self.newly_agreed.push((block, hash));
                 }
                 Answer::Open(said) => {
                     said.push((peer, hash));
