@@ -56,7 +56,5 @@ It did not judge about 675 refusals as `busy`. Aimed scripts, which are not in t
 
 ## Open, and still without a test
 
-- A damaged model's error can come minutes late while a holder is away.
 - At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
 - With no relay left, a friend whose peer restarts stays parted from the others.
-- The fuzzer's seed 831365 with liars has a long wait. Seed 2072, with `--liars --where-possible --cache-ends --drafts`, had nine routes in one wait.

@@ -27,3 +27,21 @@ pub fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
 fn no_newcomer_passes_a_starving_session_in_a_storm() {
     never_show(Symptom::Overtaken, &[(620443, real()), (621401, real())]);
 }
+
+fn liars_by_default() -> Options {
+    Options { liars: true, where_possible: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+#[test]
+#[should_panic(expected = "shows Stuck")]
+fn tokens_that_the_only_holder_contradicts_are_not_replayed_over_and_over() {
+    never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+#[test]
+#[should_panic(expected = "shows LongWait")]
+fn a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long() {
+    never_show(Symptom::LongWait, &[(831365, liars_by_default())]);
+}
