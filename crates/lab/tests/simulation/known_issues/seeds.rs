@@ -27,3 +27,25 @@ pub fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
 fn no_newcomer_passes_a_starving_session_in_a_storm() {
     never_show(Symptom::Overtaken, &[(620443, real()), (621401, real())]);
 }
+
+fn late() -> Options {
+    Options { drafts: true, real_transport: true, late: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/notices-a-late-answer-passes-for-a-fault.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_sound_chain_on_slow_connections_is_told_of_no_repair_and_no_hole() {
+    never_show(
+        Symptom::NotExplicit,
+        &[(912169, real()), (941127, late()), (912113, real()), (941207, late())],
+    );
+}
+
+// Known issue: journal/bugs/admission-a-prompt-that-moves-loses-its-turn.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_long_prompt_on_very_slow_peers_has_its_first_token_in_time() {
+    let drafts = Options { drafts: true, ..Options::default() };
+    never_show(Symptom::NotExplicit, &[(910371, real()), (920026, drafts)]);
+}
