@@ -45,3 +45,25 @@ fn tokens_that_the_only_holder_contradicts_are_not_replayed_over_and_over() {
 fn a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long() {
     never_show(Symptom::LongWait, &[(831365, liars_by_default())]);
 }
+
+fn late() -> Options {
+    Options { drafts: true, real_transport: true, late: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/notices-a-late-answer-passes-for-a-fault.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_sound_chain_on_slow_connections_is_told_of_no_repair_and_no_hole() {
+    never_show(
+        Symptom::NotExplicit,
+        &[(912169, real()), (941127, late()), (912113, real()), (941207, late())],
+    );
+}
+
+// Known issue: journal/bugs/admission-a-prompt-that-moves-loses-its-turn.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_long_prompt_on_very_slow_peers_has_its_first_token_in_time() {
+    let drafts = Options { drafts: true, ..Options::default() };
+    never_show(Symptom::NotExplicit, &[(910371, real()), (920026, drafts)]);
+}
