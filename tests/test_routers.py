@@ -165,7 +165,25 @@ def a_relayed_peer_finds_its_only_relay_again_on_another_port(world):
     world.type(ben.machine, ben.args).latest("complete")
 
 
+def a_friend_whose_peer_restarts_with_no_relay_left_finds_the_other(world):
+    founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
+    until(lambda: ben.machine.connections_to(cy.machine) and cy.machine.connections_to(ben.machine))
+    for command in (founder, ben):
+        command.child.kill()
+        command.child.wait()
+    ben = world.type(ben.machine, ben.args)
+    try:
+        until(lambda: ben.events("complete"), 40)
+    except AssertionError:
+        assert "it keeps trying" in ben.said()
+        raise Apart() from None
+
+
 STORIES = [
+    pytest.param(
+        a_friend_whose_peer_restarts_with_no_relay_left_finds_the_other,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-restart-with-no-relay-left.md"),
+    ),
     a_relayed_peer_finds_its_only_relay_again_on_another_port,
     housemates_serve_other_homes_by_their_founder_and_their_own_without_her,
     peers_on_loopback_serve_their_own_machine_without_their_founder,
