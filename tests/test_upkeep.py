@@ -63,7 +63,7 @@ def test_the_manual_s_commands_for_the_service_keep_its_settings(tmp_path):
     (tmp_path / "target/release/relay").touch()
     (tmp_path / "docs").symlink_to(root / "docs")
     stand_ins = 'sudo() { "$@"; }; systemctl() { echo "$@"; }; journalctl() { :; }\n'
-    scripts = [stand_ins + re.sub(" /(etc|usr)/", r" \1/", block) for block in re.findall("```sh\n(.*?)```", section, re.S)]
+    scripts = [stand_ins + re.sub(" /(etc|usr)/", r" \1/", block) for block in re.findall("```sh\n(.*?)```", section, re.DOTALL)]
     follow = lambda script: subprocess.run(["sh", "-ec", script], cwd=tmp_path, text=True, capture_output=True, check=True).stdout
     follow(scripts[0])
     settings = tmp_path / "etc/relay.env"
