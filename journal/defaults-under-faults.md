@@ -32,7 +32,6 @@ A like test of 9d86995d had 152,470 tokens and 274 faults. It found no wrong tok
 
 - Beside a holder that comes and goes, [the audit](audit.md) saw answers go unverified without the required silence, on two of three seeds. They said so.
 - A damaged model's error can come minutes late while a holder is away.
-- At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
 - After a hang-up during a cut, an empty swarm keeps that session's room, and is `busy` for up to 30 s.
 - Other random draws fail three tests now and then: of thin uplinks, of placement, and of a late client's hole.
 - The fuzzer's seed 831365 with liars has a long wait. Seed 2072, with `--liars --where-possible --cache-ends --drafts`, had nine routes in one wait.
