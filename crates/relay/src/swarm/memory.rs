@@ -194,10 +194,11 @@ impl Memory {
         let is_without = model.checkpoint().is_some_and(|it| it.is_fetched() && !it.is_on_the_web());
         let Some(Pin { web, file, commit, .. }) = self.pin.clone().filter(|_| is_without) else { return };
         let Some(spec) = web.or(file.map(ModelSpec::Path)) else { return };
-        let most_doublings = if spec.is_remote() { 8 } else { 4 };
         thread::spawn(move || {
             for doublings in 1.. {
-                thread::sleep(Duration::from_secs(1 << doublings.min(most_doublings)));
+                // It costs nothing to look for a file that is not there.
+                let is_missing = matches!(&spec, ModelSpec::Path(file) if !file.exists());
+                thread::sleep(Duration::from_secs(1 << doublings.min(if is_missing { 4 } else { 8 })));
                 if let Ok(files) = read_outline(&spec, commit.as_deref())
                     && model.checkpoint().is_some_and(|it| it.set_origin(files).is_ok())
                 {
