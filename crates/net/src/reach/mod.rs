@@ -54,6 +54,7 @@ const DETOUR_AFTER: Duration = Duration::from_secs(1);
 const MOST_TIMED_OUT: usize = 16;
 
 /// Whether and how other nodes can dial this one.
+#[allow(clippy::large_enum_variant, reason = "a node has only one")]
 pub enum Reachability {
     Reachable,
     RelayedPeer(RelayedPeer),
