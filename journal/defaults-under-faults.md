@@ -53,8 +53,3 @@ Its checker caught 8 of 8 forged records. The machine was shared with other work
 | no node dies by itself | 831 | 3, of [a huge window](bugs/peer-a-huge-window-overflows.md) |
 
 It did not judge about 675 refusals as `busy`. Aimed scripts, which are not in the table, [ended an answer](bugs/placement-a-move-ends-a-long-answer.md) and [hung others](bugs/placement-waiting-answers-hold-their-spare-peer.md).
-
-## Open, and still without a test
-
-- At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
-- With no relay left, a friend whose peer restarts stays parted from the others.
