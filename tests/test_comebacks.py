@@ -399,6 +399,28 @@ def but_not_one_that_her_friends_have_come_by(world):
     assert "address has changed" not in founder.said()
 
 
+def a_founder_stays_out_of_a_tunnel_whose_address_looks_public(world):
+    ada, other = world.internet.machine(), world.internet.machine()
+    ada.public_ip, other.public_ip = "192.168.1.5", "192.168.1.6"
+    ada.plug(other, "home", ada.public_ip, other.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    ada.plug(world.internet.machine(), "tun0", "198.18.0.1", "198.18.0.2")
+    time.sleep(3)
+    assert len(founder.events("invitation")) == 1
+    assert is_answered(world, other, founder.latest("invitation")["invitation"])
+
+
+def a_founder_on_all_of_ipv6_takes_her_global_address_when_it_comes(world):
+    ada, other = world.internet.machine(), world.internet.machine()
+    if "inet6" not in ada.run("ip", "address", "show", "lo"):
+        pytest.skip("the kernel has no IPv6")
+    ada.public_ip = "192.168.1.5"
+    ada.plug(other, "home", ada.public_ip, "192.168.1.6")
+    founder = started(world, ada, f"serve --invite --model {MODEL} --listen [::]:4001")
+    ada.ip("address add 2001:db8::5/64 dev home nodad")
+    until(lambda: "2001:db8::5" in founder.said(), 20)
+
+
 def a_founder_leaves_a_bridge_with_an_unusual_name(world):
     founder, _, connect_her = founder_with_only(world, "guests")
     connect_her()
@@ -448,6 +470,8 @@ STORIES = [
     ),
     a_founder_leaves_a_vpn_that_was_up_before_her_network,
     but_not_one_that_her_friends_have_come_by,
+    a_founder_stays_out_of_a_tunnel_whose_address_looks_public,
+    a_founder_on_all_of_ipv6_takes_her_global_address_when_it_comes,
     a_founder_on_all_of_ipv6_takes_ipv4_too,
     a_public_founder_follows_the_name_that_she_announces,
     data_alone_asks_of_the_local_network_what_it_last_did,

@@ -125,11 +125,15 @@ impl AddressWatch {
 
     /// Friends who have come over a VPN or a switch may have no other way to the founder.
     fn is_wider(&self, new: IpAddr, old: IpAddr) -> bool {
-        let width = |ip| (!is_private_ip(ip), !is_tunnelled(ip));
+        // Only a founder on `[::]` has addresses of both versions, and she has asked for IPv6.
+        let [from, to] = [old, new].map(|ip| [!is_private_ip(ip), !is_tunnelled(ip), ip.is_ipv6()]);
         let is_alone = !self.has_company && self.options.join.is_empty();
-        new.is_ipv6() == old.is_ipv6()
-            && width(old) < width(new)
-            && (is_alone || share_an_interface(old, new))
+        let keeps_friends = if new.is_ipv6() == old.is_ipv6() {
+            is_alone || share_an_interface(old, new)
+        } else {
+            !self.has_company
+        };
+        keeps_friends && from != to && from.iter().zip(&to).all(|(from, to)| from <= to)
     }
 
     pub fn on_interfaces_changed(&mut self) {

@@ -18,10 +18,9 @@ pub fn is_inward(ip: IpAddr) -> bool {
     is_private_ip(ip) && interfaces().iter().any(|it| it.ip() == ip && leads_inward(&it.name))
 }
 
-/// Whether `ip` is a private address of a VPN.
+/// Whether `ip` is an address of a VPN.
 pub fn is_tunnelled(ip: IpAddr) -> bool {
-    is_private_ip(ip)
-        && interface_of(ip).is_some_and(|name| TUNNELS.iter().any(|start| name.starts_with(start)))
+    interface_of(ip).is_some_and(|name| TUNNELS.iter().any(|start| name.starts_with(start)))
 }
 
 /// Whether one interface has both, so that whoever can call one is on the other's network too.
