@@ -1,6 +1,7 @@
 //! `relay serve`: volunteers this machine.
 
 pub mod budget;
+mod cgroup;
 mod contribution;
 mod data;
 mod door;
