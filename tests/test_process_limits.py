@@ -1,11 +1,17 @@
 """A node lives within the limits that its system sets on memory and on open files."""
 
+import http.client
+import json
+import resource
+import signal
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack, closing
 
 import internet
 import pytest
-from harness import ENVIRONMENT, RELAY
+from harness import ENVIRONMENT, PATIENCE, RELAY, reference
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="cgroups and prlimit are Linux's")
 
@@ -41,3 +47,35 @@ def test_the_default_memory_is_half_of_what_the_cgroups_leave(tmp_path, kind):
         first = peer.stdout.readline()
         peer.kill()
     assert "the budget is 10.0 MB" in first
+
+
+def gateway_with_few_files(swarm):
+    swarm.serve("0..8")
+    gateway = swarm.gateway()
+    assert gateway.post(prompt=[1], max_tokens=1).status == 200
+    resource.prlimit(gateway.child.pid, resource.RLIMIT_NOFILE, (256, 256))
+    return gateway, ("127.0.0.1", int(gateway.url.rpartition(":")[2]))
+
+
+def test_a_burst_beyond_the_open_files_is_answered_whole(swarm):
+    gateway, address = gateway_with_few_files(swarm)
+    tokens, body = reference([1], 2)["tokens"], json.dumps({"prompt": [1], "max_tokens": 2, "temperature": 0})
+    with ExitStack() as stack:
+        calls = [stack.enter_context(closing(http.client.HTTPConnection(*address, PATIENCE))) for _ in range(600)]
+        gateway.child.send_signal(signal.SIGSTOP)
+        for call in calls:
+            call.connect()
+        gateway.child.send_signal(signal.SIGCONT)
+        for call in reversed(calls):
+            call.request("POST", "/v1/completions", body, {"Connection": "close"})
+        for call in calls:
+            answer = json.load(response := call.getresponse())
+            assert response.status == 503 or answer["choices"][0]["token_ids"] == tokens
+
+
+def test_silent_callers_who_have_all_the_open_files_make_way(swarm):
+    gateway, address = gateway_with_few_files(swarm)
+    with ExitStack() as stack:
+        for _ in range(400):
+            stack.enter_context(socket.create_connection(address))
+        assert gateway.openai.models.list(timeout=20).data
