@@ -13,7 +13,7 @@ The room on the uplink already allowed for that lateness, and the size of a piec
 In the test's world 5 of 12 seeds had a wait of over 10 s, up to 13 s. Now none of 24 has.
 
 It has been shown only in simulation. As processes that world's timers were 4 ms late at the 99th percentile, and its longest wait was 7.7 s with the fix and 7.6 s without.
-With all its nodes stopped for 25 ms of every 26, neither build resumed in the 44 s that were left.
+With all its nodes stopped for 25 ms of every 26, both builds had three long waits, of up to 44 s.
 
 **Test.** `a_peer_that_waits_for_a_core_replays_beside_steps_in_time` in `crates/lab/tests/simulation/waits.rs`.
 
