@@ -28,7 +28,7 @@ fn with_a_hole(seed: u64, length: u32) -> (Swarm, usize) {
 #[test]
 fn a_peer_stays_for_a_session_that_only_it_can_cache_while_the_hole_s_holder_may_be_back() {
     for seed in 0..5 {
-        let (mut swarm, large) = with_a_hole(seed, SMALL + 1);
+        let (mut swarm, large) = with_a_hole(seed, SMALL / 2 + 1);
         swarm.run_for(230.0);
         assert_eq!(swarm.served(large), Span::new(0, 6), "seed {seed}");
         swarm.run_for(50.0);
@@ -37,9 +37,9 @@ fn a_peer_stays_for_a_session_that_only_it_can_cache_while_the_hole_s_holder_may
 }
 
 #[test]
-fn it_closes_the_hole_at_once_if_its_sessions_fit_the_holder_that_stays() {
+fn it_closes_the_hole_at_once_if_its_sessions_fit_twice_in_the_holder_that_stays() {
     for seed in 0..5 {
-        let (mut swarm, large) = with_a_hole(seed, SMALL);
+        let (mut swarm, large) = with_a_hole(seed, SMALL / 2);
         swarm.run_for(30.0);
         assert_eq!(swarm.served(large), Span::new(6, 12), "seed {seed}");
     }

@@ -17,12 +17,15 @@ pub(crate) struct Sessions {
     pub limit: u32,
 }
 
-/// Whether a move to `target` would leave a block to holders of which none can cache so many `positions`, where this peer can.
+/// A block's sole holder caches both chains of a verified session, and a peer cannot tell which sessions those are.
+const CHAINS: u32 = 2;
+
+/// Whether a move to `target` would leave a block to smaller holders, of which none may have the room for a session of so many `positions`.
 pub(super) fn would_strand(member: &Member, target: Span, positions: u32) -> bool {
     let me = member.advert();
     let unheld = |positions: u32| {
         let holders = member.membership().holders(me.span).filter(|it| it.cache_positions >= positions);
         blocks_with_fewer(1, me.span, holders.map(|it| it.span).chain([target]))
     };
-    unheld(positions.min(me.cache_positions)) != unheld(0)
+    unheld(positions.saturating_mul(CHAINS).min(me.cache_positions)) != unheld(0)
 }
