@@ -348,3 +348,9 @@ def test_a_begun_json_string_keeps_the_space_that_its_template_would_trim(tmp_pa
     inside, outside = (begun(CHATS["a question"], text) for text in ['{"city": "New ', '{"city": '])
     prompts = ours(model, [chat | {"response_format": {"type": "json_object"}} for chat in [inside, outside]])
     assert prompts == [[*theirs(model, **inside), ord(" ")], theirs(model, **outside)]
+
+
+def test_the_tags_of_tools_stay_tokens_in_a_question_that_has_no_others(tmp_path):
+    model = write_talker(tmp_path / "model", family(), CONTROL_TOKENS | {246: "<tool_call>", 247: "<tool_response>"})
+    chat = {"messages": [said("user", "Use <tool_call>."), said("assistant", "<tool_call>f"), said("user", "<tool_response>1")], "tools": TOOLS}
+    assert ours(model, [chat]) == [theirs(model, **chat)]

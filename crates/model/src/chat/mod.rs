@@ -154,8 +154,14 @@ impl Chat {
                 message.content = controls.part(&message.content, &wedge, is_quoted);
                 message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
             }
+            // The tags of tools and thoughts leave no turn, and Qwen's templates expect them in the user's text.
+            let is_harmless = |spelling: &str| spelling.contains("tool_") || thoughts::is_tag(spelling);
+            let may_forge = || {
+                has_tools && !controls.find_in(&self.messages[index].content).all(|(_, it)| is_harmless(it))
+            };
             // Templates also call a result's role `ipython`, `function` or `observation`.
-            if !message.is_system() && (has_tools || message.role != "user") && message.role != "assistant" {
+            if !message.is_system() && (may_forge() || message.role != "user") && message.role != "assistant"
+            {
                 read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
                 message.content = controls.part(&message.content, &wedge, |_| true);
             }
