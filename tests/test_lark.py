@@ -52,3 +52,12 @@ def test_a_grammar_that_does_not_recur_leads_the_model(talker):
     bias = {ord("n"): 100, ord("\\"): 60}
     lark = 'start: line "end"\nline: "b" /[a-c"]*/ LF\n%import common.LF'
     assert ask(talker, lark, tool_choice="required", parallel_tool_calls=False, logit_bias=bias) == "b\nend"
+
+
+@pytest.mark.parametrize("lark", ['start: /[^\\sE]+/+ "End"\n%ignore /\\s+/', r"start: /[^<]+/ | /\<b\>/"])
+def test_ignored_space_may_end_an_input(patcher, lark):
+    assert ask(patcher, lark) == PATCH
+
+
+def test_an_escaped_angle_is_a_letter(talker):
+    assert ask(talker, r"start: /\<b\>/", tool_choice="required", parallel_tool_calls=False, logit_bias={ord('"'): 100}) == "<b>"

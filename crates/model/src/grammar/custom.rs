@@ -51,11 +51,18 @@ impl LarkGrammar<'_> {
         let mut matchers = Matchers::default();
         matchers.handle(Request::Vocabulary((0..=u8::MAX).map(|byte| vec![byte]).collect())).ok()?;
         matchers.handle(Request::Compile(Some(0), self.0.into())).ok()?;
-        let consumed = matchers.handle(Request::Consume(0, text.bytes().map(u32::from).collect()));
-        // The end's bit comes after those of the bytes.
-        Some(
-            matches!(consumed.and_then(|_| matchers.handle(Request::Mask(0))), Ok(Reply::Mask(mask)) if mask[256 / 32] & 1 == 1),
-        )
+        // Lark also ignores what comes before the first terminal and after the last, and the library does not.
+        let texts = [text, text.trim(), text.trim_start(), text.trim_end()];
+        Some(texts[..if self.0.contains("%ignore") { 4 } else { 1 }].iter().any(|text| {
+            let steps = [
+                Request::Copy { from: 0, to: 1 },
+                Request::Consume(1, text.bytes().map(u32::from).collect()),
+                Request::Mask(1),
+            ];
+            let last = steps.into_iter().try_fold(Reply::Done, |_, step| matchers.handle(step));
+            // The end's bit comes after those of the bytes.
+            matches!(last, Ok(Reply::Mask(mask)) if mask[256 / 32] & 1 == 1)
+        }))
     }
 }
 
@@ -94,7 +101,9 @@ impl<'a> Rules<'a> {
                 mark @ ("|" | "?" | "*" | "+") => mark.into(),
                 word if word.starts_with('/') => {
                     let (inner, flags) = word[1..].rsplit_once('/')?;
-                    format!("(?{flags}:{inner})")
+                    // Rust would take these for the ends of a word.
+                    let parts = inner.split(r"\\").map(|part| part.replace(r"\<", "<").replace(r"\>", ">"));
+                    format!("(?{flags}:{})", Vec::from_iter(parts).join(r"\\"))
                 }
                 word if word.starts_with('"') => {
                     let (quoted, flags) = word.split_at(word.trim_end_matches('i').len());
