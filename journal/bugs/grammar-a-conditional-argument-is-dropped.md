@@ -10,6 +10,8 @@
 
 **Fix.** It has all keywords that can name or allow another key.
 
+In tags, the text `1.10` then came back as a number. The reader now takes such an argument's type from the conditions.
+
 **Test.** `an_argument_may_be_named_by_a_condition` in `crates/model/src/grammar/tests/arguments.rs`.
 
 **Cost.** Such a tool takes any further argument, of any type, since conditions are not enforced.

@@ -42,9 +42,17 @@ impl<'a> Parameters<'a> {
             let (mut is_json, mut is_text) = (false, false);
             for choice in schema.choices(&[self.0])? {
                 let schemas = schema.of_key(&choice, key)?;
-                match schema.follows(json, &schemas)? {
-                    true => is_json = true,
-                    false => is_text |= schema.follows(&text.into(), &schemas)?,
+                let mut ways = Vec::from_iter(
+                    conditional(&choice, key).into_iter().filter(|_| schemas.is_empty()).map(|it| vec![it]),
+                );
+                if ways.is_empty() {
+                    ways.push(schemas);
+                }
+                for schemas in ways {
+                    match schema.follows(json, &schemas)? {
+                        true => is_json = true,
+                        false => is_text |= schema.follows(&text.into(), &schemas)?,
+                    }
                 }
             }
             Ok::<_, TooLarge>((is_json, is_text))
@@ -117,4 +125,13 @@ impl<'a> Parameters<'a> {
         }
         Ok(types.into_iter().collect())
     }
+}
+
+/// What may bind the value of `key` under keywords that no grammar enforces.
+fn conditional<'a>(choice: &Choice<'a>, key: &str) -> Vec<&'a Value> {
+    let dependents =
+        choice.all("dependentSchemas").chain(choice.all("dependencies")).filter_map(Value::as_object);
+    let branches = choice.all("then").chain(choice.all("else")).chain(dependents.flat_map(|it| it.values()));
+    let named = Vec::from_iter(branches.filter_map(|branch| branch["properties"].get(key)));
+    if named.is_empty() { choice.all("unevaluatedProperties").collect() } else { named }
 }

@@ -71,3 +71,13 @@ fn a_pattern_s_class_may_have_a_letter_twice() {
         assert_eq!([text, "0"].map(|text| read_x(&parameters, text)), [Some(text.into()), None]);
     }
 }
+
+#[test]
+fn an_argument_that_only_a_condition_names_has_that_condition_s_type() {
+    let (text, named) = (json!({"type": "string"}), json!({"properties": {"x": {"type": "string"}}}));
+    for (keyword, value) in
+        [("dependentSchemas", json!({"kind": named})), ("then", named), ("unevaluatedProperties", text)]
+    {
+        assert_eq!(read_x(&json!({"properties": {"kind": {}}, keyword: value}), "1.10"), Some("1.10".into()));
+    }
+}
