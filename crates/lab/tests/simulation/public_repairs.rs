@@ -51,6 +51,28 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     }
 }
 
+// Known issue: journal/bugs/verifying-one-spare-holder-falls-behind.md
+#[test]
+#[should_panic(expected = "the spare holder was behind")]
+fn so_do_six_long_answers() {
+    let pins = [FRONT, FRONT, FRONT, BACK, BACK, BACK];
+    let load = [
+        "load.prompt_tokens={ median = 2200, sigma = 0, max = 2200 }",
+        "load.output_tokens=[1800, 1800]",
+        "events.0.sessions=6",
+        "events.0.for_s=90",
+    ];
+    let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
+    let settings = Vec::from_iter(load.into_iter().chain(caches.iter().map(String::as_str)));
+    assert!(longest_pause_ms(story(&pins, &settings, |_| "position_ms=1".into())) < 10_000, "with no fault");
+    for fault in [Fault::Crash, Fault::Leave] {
+        let mut story = story(&pins, &settings, |_| "position_ms=1".into());
+        story.simulation.run_for(110.0);
+        story.strike_server_of(4, fault);
+        assert!(longest_pause_ms(story) < 10_000, "the spare holder was behind");
+    }
+}
+
 #[test]
 fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
     // One heir needs a minute to catch up with both chains, and a crash gives it no further time.
