@@ -59,5 +59,11 @@ def test_ignored_space_may_end_an_input(patcher, lark):
     assert ask(patcher, lark) == PATCH
 
 
+def test_a_grammar_with_many_classes_of_letters_is_checked_at_the_end(patcher):
+    words = 'start: ' + "part? " * 45 + 'END\npart: /\\W+/ /\\w+/\nEND: '
+    assert ask(patcher, words + '"\\n"') == PATCH
+    assert ask(patcher, words + '"!"') == "schema_not_followed"
+
+
 def test_an_escaped_angle_is_a_letter(talker):
     assert ask(talker, r"start: /\<b\>/", tool_choice="required", parallel_tool_calls=False, logit_bias={ord('"'): 100}) == "<b>"

@@ -24,7 +24,7 @@ pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
     };
     let mut text =
         json!({"type": "string", "description": format!("The tool's whole input, as plain text.{rule}")});
-    let of_lark = || LarkGrammar(definition(tool, "lark")?).as_regex();
+    let of_lark = || LarkGrammar(definition(tool, "lark")?).as_regex().filter(|regex| is_cheap(regex));
     if let Some(regex) = definition(tool, "regex").map(String::from).or_else(of_lark) {
         text["pattern"] = as_pattern(&regex).into();
     }
@@ -41,6 +41,13 @@ pub fn definition<'a>(tool: &'a Value, syntax: &str) -> Option<&'a str> {
 
 fn grammar(tool: &Value) -> &Value {
     tool["format"].get("grammar").unwrap_or(&tool["format"])
+}
+
+/// A class of Unicode has hundreds of ranges, and each use is compiled anew. A grammar with many is only checked at the end.
+fn is_cheap(regex: &str) -> bool {
+    const MOST_CLASSES: usize = 4;
+    [r"\w", r"\W", r"\d", r"\D", r"\p", r"\P"].iter().flat_map(|class| regex.matches(class)).count()
+        <= MOST_CLASSES
 }
 
 /// A schema's pattern for the texts that a regex in Rust's syntax matches whole. There `\w` and `\d` reach beyond ASCII.
