@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 59
+## Open: 61
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -62,9 +62,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
+- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
+- [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 600
+## Fixed: 601
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -436,6 +438,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
 - [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
+- [A peer that woke was hidden from new clients for 40 s](net-a-failed-announcement-is-not-repeated.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A founder who started before her network announced Docker's bridge for good](net-a-founder-announces-a-bridge.md)

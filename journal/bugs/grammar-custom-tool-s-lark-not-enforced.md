@@ -13,6 +13,7 @@
 The first try respelt each terminal with JSON's escapes. It failed on a line and then a line break: the line's terminal takes the backslash of `\n`, which might begin `\"`, and the lexer never goes back. A check alone would have ended an agent's turn at each malformed patch. llguidance does not export its parser of Lark, so the plain forms are read here.
 
 An independent test found valid inputs refused: with ignored space at either end, and under `\<`. Both pass now. An ignored comment at either end is still refused.
+An independent test found that seven lines of SQL, with dozens of uses of `\w`, then took too long to compile, so that every request was refused. A grammar with over four such classes is now only checked.
 
 **Test.** `test_a_custom_tool_s_input_follows_its_grammar` in `tests/test_constraints.py`, and `tests/test_lark.py`.
 
