@@ -84,6 +84,7 @@ impl Grammar {
             && starts(model, allowed).all(goes_on);
         // The model has begun a unit such as eV. Of a model that is lost, no one token is so likely.
         if number.is_empty()
+            && self.intent.is_meant
             && matches!(before, Some(b'e' | b'E'))
             && self.backwards(model).nth(1).is_some_and(|byte| byte.is_ascii_digit())
             && starts(model, allowed).all(|byte| byte.is_ascii_digit() || b"+-".contains(&byte))
