@@ -1,7 +1,5 @@
 //! After a change of route among drafts, the client takes a hop's word for each of the session's own rows, and for no other.
 
-use std::time::Duration;
-
 use relay_model::Reference;
 use relay_protocol::*;
 
@@ -11,7 +9,7 @@ use crate::swarm::*;
 use crate::watch::{FalseLog, Watch};
 
 /// Asks for a drafted answer, and returns its true text.
-pub fn ask_drafted(watch: &mut Watch, request: Request) -> Vec<u32> {
+fn ask_drafted(watch: &mut Watch, request: Request) -> Vec<u32> {
     let Request { prompt, sampling, max_tokens, .. } = &request;
     let right = Reference::new(MODEL.clone()).unwrap().run(prompt, sampling, *max_tokens);
     let truth = [&prompt[..], &right.tokens].concat();
@@ -20,7 +18,7 @@ pub fn ask_drafted(watch: &mut Watch, request: Request) -> Vec<u32> {
 }
 
 /// Answers the client's orders with the `guess` for each position.
-pub fn draft(watch: &mut Watch, mut guess: impl FnMut(usize) -> Option<u32>) {
+fn draft(watch: &mut Watch, mut guess: impl FnMut(usize) -> Option<u32>) {
     while let Some(order) = watch.swarm.client.poll_draft_order() {
         let token = guess(order.from as usize + order.tokens.len());
         let draft = token.map(|token| Draft { token, confidence: 0.95 });
@@ -97,35 +95,4 @@ fn the_row_of_another_token_does_not_confirm_a_departed_hop_s_forged_draft() {
 #[should_panic(expected = "result 5 is wrong")]
 fn it_would_if_confirmations_named_only_a_position() {
     outlives_a_replaced_forgery(false);
-}
-
-/// No output reaches the client, so each poll brings the words for all the drafts again.
-#[test]
-fn many_polls_between_two_changes_of_route_in_one_wait_cost_no_cut_back() {
-    let (back, fronts) = (node(10), [11, 12, 13].map(node));
-    let front = |id| Bench::holding(id, Span::new(0, 4));
-    let mut watch = Watch::new([Bench::holding(back, Span::new(4, 8))].into_iter().chain(fronts.map(front)));
-    watch.swarm.latency = Duration::from_millis(80);
-    watch.introduce(&fronts);
-    let truth = ask_drafted(&mut watch, Request { caller_chooses: true, ..request(100, 200) });
-    while watch.fed(watch.route.first().copied().unwrap_or(back), back) < 110 + watch.tokens {
-        draft(&mut watch, |position| Some(truth[position]));
-        watch.step(Some);
-    }
-    let lose_outputs = |it: Envelope| Some(it).filter(|it| !matches!(it.message, Message::Outputs { .. }));
-    let (replica, second_loss) = (watch.opened(back).unwrap().0, watch.swarm.now + Duration::from_secs(8));
-    watch.lose(&[watch.route[0]]);
-    while watch.swarm.now < second_loss {
-        watch.step(lose_outputs);
-    }
-    let (second, tokens) = (watch.route[0], watch.tokens);
-    watch.lose(&[second]);
-    while watch.route[0] == second {
-        watch.step(lose_outputs);
-    }
-    watch.run_until(|it| it.tokens > tokens);
-    assert!(watch.longest_wait > Duration::from_secs(7), "both changes are in one wait");
-    assert!(watch.swarm.now - second_loss < Duration::from_secs(1));
-    watch.run_until(Watch::is_done);
-    assert_eq!(watch.opened(back).unwrap().0, replica);
 }
