@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 61
+## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -59,6 +59,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
@@ -75,6 +76,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
 - [After a hang-up in a cut, an empty swarm was `busy` for up to 30 s](admission-a-hang-up-in-a-cut-keeps-its-room.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
+- [A newcomer that had waited beyond a cut went first at the heal](admission-a-newcomer-beyond-the-cut-goes-first.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A paused client passed for one that had stopped, and lost its room](admission-a-paused-client-passes-for-stopped.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
@@ -616,7 +618,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
-- [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
 - [Just after a crash, a full swarm refuses a request for want of a second holder](verifying-a-full-swarm-is-said-to-lack-a-holder.md)
 - [A liar wins a dispute by outlasting the other holder](verifying-a-liar-outlasts-its-dispute.md)
