@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 61
+## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -59,6 +59,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)

@@ -148,3 +148,11 @@ fn an_answer_that_has_turned_to_a_faulty_holder_for_room_goes_on_as_before_when_
     assert!(answer.is_right, "{:?}", answer.results.last());
     assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the faulty holder had no chance");
 }
+
+// Known issue: journal/bugs/verifying-a-contradicted-answer-ends-normally.md
+#[test]
+#[should_panic(expected = "it has ended normally")]
+fn no_answer_ends_normally_after_a_contradiction_that_nothing_has_settled() {
+    let answer = visited(4096, |_, since, it| since.as_secs() >= 3 || ![it.from, it.to].contains(&FIRST));
+    assert!(matches!(answer.results.last(), Some(SessionEvent::Failed(_))), "it has ended normally");
+}
