@@ -1,15 +1,17 @@
 # A faulty heir keeps the hop of a sole holder that was only paused
 
-**Status:** fixed
+**Status:** open (waits)
 
 **Found by** an independent test of the mended verifier, on real processes.
 
-**How it showed.** A sole holder was paused for 3 s, and its heir computed wrongly. The answer waited under a false `capacity`, long after the first holder was back.
+**How it showed.** A sole holder was paused, and its heir computed wrongly. The answer waited under a false `capacity`, long after the first holder was back.
 
-**Cause.** Contradicting the tokens was no reason for a sole holder to give way. Nor did it count as a party to those disputes, since it is in both chains.
+**Cause.** Contradicting the tokens is no reason for a sole holder to give way, unless it fails the known-answer test.
 
-**Fix.** A successor that no token rests on is a party, and gives way: first to the holder of the last token, and else to another that has been in no dispute. Until then the notice says that a holder is lacking.
+**Tried.** An heir or a recruit that contradicted the tokens was made to give way to the holder that they rest on. That mended this case, but an independent test then ran its mirror image, which a client cannot tell from it:
+a faulty sole holder, and an honest heir. 700 wrong tokens ended normally, where the answer had ended with an error. Counting the heir as a party also left the fuzzer's seed 9100201 stuck. Both were undone, and
+`no_answer_ends_normally_that_a_recruit_has_contradicted_if_nothing_shows_who_is_right` and the test after it guard against the first. Left to try: an earlier error, and a true notice.
 
-**Test.** `an_heir_that_contradicts_the_answer_gives_its_hop_back` in `crates/protocol/tests/strangers/successors.rs`.
+**Test.** `an_heir_that_contradicts_the_answer_does_not_hold_it_up_for_long` in `crates/protocol/tests/strangers/successors.rs`, expected to fail.
 
-**Cost.** One honest successor no longer disproves the tokens of a liar that has gone. As in an ordinary session, that takes a second, and the answer waits meanwhile.
+**Known issue.** If a block's only holder pauses, and a newcomer that computes wrongly takes over, the answer fails. It may first wait under `capacity` until `--stall-timeout`.
