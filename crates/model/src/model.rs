@@ -31,10 +31,9 @@ pub struct Model {
     info: ModelInfo,
     kernels: Kernels,
     pub(crate) origin: Origin,
-    /// Each is loaded when it is first needed, so a peer in the middle of the chain has none, and no peer has the tokenizer.
+    /// Each is loaded when it is first needed, so a peer in the middle of the chain has neither.
     embedding: OnceLock<Embedding>,
-    head: OnceLock<Box<Head>>,
-    text: OnceLock<Box<(Text, ModelInfo)>>,
+    ends: OnceLock<Box<(Head, Text, ModelInfo)>>,
     pub(crate) offload: OnceLock<Offload>,
 }
 
@@ -80,8 +79,8 @@ impl Model {
     }
 
     fn new(info: ModelInfo, origin: Origin) -> Model {
-        let (embedding, head, text, offload) = Default::default();
-        Model { info, kernels: Kernels::best(), origin, embedding, head, text, offload }
+        let (embedding, ends, offload) = Default::default();
+        Model { info, kernels: Kernels::best(), origin, embedding, ends, offload }
     }
 
     /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
@@ -97,7 +96,7 @@ impl Model {
     /// The model's identity and outer shape. The end tokens that only its tokenizer names are among them once the
     /// [ends are loaded](Self::load_ends), as they are before any session.
     pub fn info(&self) -> &ModelInfo {
-        self.text.get().map_or(&self.info, |text| &text.1)
+        self.ends.get().map_or(&self.info, |ends| &ends.2)
     }
 
     /// Its files, unless its weights come from a seed.
@@ -108,42 +107,30 @@ impl Model {
         }
     }
 
-    /// Loads the head and the tokenizer. Otherwise the first method to
+    /// Loads the head and the tokenizer, as loading the last block also does. Otherwise the first method to
     /// need them loads them, and panics if it cannot.
     pub fn load_ends(&self) -> Result<(), ModelError> {
-        let (Some(config), None) = (self.config(), self.text.get()) else { return Ok(()) };
-        self.load_head(config)?;
-        let text = match self.checkpoint() {
-            None => Text::default(),
+        let (Some(config), None) = (self.config(), self.ends.get()) else { return Ok(()) };
+        let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
+        let (head, text) = match self.checkpoint() {
+            None => (Head::load(config, self.kernels, &Seeded::ends(config), tied), Text::default()),
             Some(checkpoint) => {
-                let text = PartWeights::load(checkpoint, Part::Ends, PartWeights::rest)?;
+                let build = |weights: &PartWeights<'_>| {
+                    (Head::load(config, self.kernels, weights, tied), weights.rest())
+                };
+                let (head, text) = PartWeights::load(checkpoint, Part::Ends, build)?;
                 let text = TextSettings::from_bytes(&text).map_err(Into::into);
                 let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
-                text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?
-            }
-        };
-        let info = ModelInfo { end_tokens: text.end_tokens(&self.info.end_tokens), ..self.info.clone() };
-        let _ = self.text.set(Box::new((text, info)));
-        Ok(())
-    }
-
-    fn load_head(&self, config: &Config) -> Result<&Head, ModelError> {
-        if let Some(head) = self.head.get() {
-            return Ok(head);
-        }
-        let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
-        let head = match self.checkpoint() {
-            None => Head::load(config, self.kernels, &Seeded::ends(config), tied),
-            Some(checkpoint) => {
-                let build = |weights: &PartWeights<'_>| Head::load(config, self.kernels, weights, tied);
-                let head = PartWeights::load(checkpoint, Part::Ends, build)?;
+                let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
                 if let Some(offload) = self.offload.get() {
                     offload.load_head(checkpoint, head.norm_weights())?;
                 }
-                head
+                (head, text)
             }
         };
-        Ok(self.head.get_or_init(|| Box::new(head)))
+        let info = ModelInfo { end_tokens: text.end_tokens(&self.info.end_tokens), ..self.info.clone() };
+        let _ = self.ends.set(Box::new((head, text, info)));
+        Ok(())
     }
 
     fn load_embedding(&self, config: &Config) -> Result<&Embedding, ModelError> {
@@ -186,8 +173,8 @@ impl Model {
         if let (0, Some(config)) = (index, self.config()) {
             self.load_embedding(config)?;
         }
-        if let Some(config) = self.config().filter(|_| index + 1 == self.info.blocks) {
-            self.load_head(config)?;
+        if index + 1 == self.info.blocks {
+            self.load_ends()?;
         }
         Ok(())
     }
@@ -360,14 +347,17 @@ impl Model {
 
     /// `None` for `hashed`.
     fn head(&self) -> Option<&Head> {
-        self.config()
-            .map(|config| self.load_head(config).expect("`load_ends` comes first, where it may fail"))
+        self.ends().map(|(head, ..)| head)
     }
 
     pub(crate) fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
+        self.ends().map_or(&BYTES, |(_, text, _)| text)
+    }
+
+    fn ends(&self) -> Option<&(Head, Text, ModelInfo)> {
         self.load_ends().expect("`load_ends` comes first, where it may fail");
-        self.text.get().map_or(&BYTES, |text| &text.0)
+        self.ends.get().map(Box::as_ref)
     }
 }
 

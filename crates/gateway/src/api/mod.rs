@@ -6,7 +6,7 @@
 mod attachments;
 mod chat;
 mod completions;
-pub mod custom_tool;
+mod custom_tool;
 mod embeddings;
 mod fields;
 mod hidden_states;

@@ -1,8 +1,7 @@
 //! Connections that have fallen silent, in a cut or because a router has a new address. Nothing resets them.
 //!
 //! Such a connection stays in use, since the way may open again or be the only one. But its node is dialed beside it, and the
-//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds. For a client it is
-//! silent until both ways work: each side's TCP backs off by itself, and may hold a question or its answer back for another second.
+//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds.
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,7 +13,7 @@ use relay_protocol::{Address, Message, NodeId, Time};
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Wire, WireEvent};
-use crate::address::{circuit_relay, home_of};
+use crate::address::circuit_relay;
 use crate::settings::{DIAL_TIMEOUT, FAR, SILENCE};
 use crate::transport::{Acknowledged, Descriptor};
 use crate::{Repeats, is_repeated};
@@ -49,8 +48,6 @@ struct Beside {
     is_faster: bool,
     /// Whether it was begun because that had come back. The dial before it may not repeat its SYN for a second.
     is_second: bool,
-    /// Whether anything has come in on the old connection since.
-    has_heard: bool,
 }
 
 impl Silence {
@@ -76,7 +73,6 @@ impl Silence {
 
     pub fn on_heard(&mut self) {
         (self.has_heard, self.pinged) = (true, None);
-        self.beside.iter_mut().for_each(|beside| beside.has_heard = true);
     }
 
     /// Whether a second dial is to begin as soon as something comes in.
@@ -111,9 +107,7 @@ impl Silence {
         self.beside = Some(match (is_far, self.beside) {
             (Some(_), Some(beside)) if now - beside.began < retry => return None,
             // A hole could not be punched anew while the old connection has its ports.
-            (Some(is_far), _) => {
-                Beside { began: now, is_faster: is_far && !is_relayed, is_second: false, has_heard: false }
-            }
+            (Some(is_far), _) => Beside { began: now, is_faster: is_far && !is_relayed, is_second: false },
             (None, Some(beside)) if beside.is_faster && !beside.is_second => {
                 Beside { began: now, is_second: true, ..beside }
             }
@@ -159,7 +153,7 @@ impl Wire {
             if let Some(relay) = circuit_relay(&address)
                 && self.dial_limit.admit(Way::Circuit(node), cause, Instant::now())
             {
-                self.events.push_back(WireEvent::Wanted(node, relay.0, home_of(&address)));
+                self.events.push_back(WireEvent::Wanted(node, relay.0));
             }
         }
         has_dialed
@@ -196,9 +190,7 @@ impl Wire {
             return;
         };
         let is_back = silence.look(now).is_none();
-        let is_back_both_ways =
-            beside.has_heard && silence.socket.acknowledged() != Some(Acknowledged::NotYet);
-        if is_back && !beside.is_faster && (is_back_both_ways || !is_client) {
+        if is_back && !beside.is_faster {
             return;
         }
         let repeats = silence.repeats.take(now);
@@ -239,7 +231,7 @@ mod tests {
         for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
             wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());
         }
-        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false, has_heard: false };
+        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false };
         wire.channels.get_mut(&old).unwrap().silence.beside = Some(beside);
         wire.replace_silent(Time::ZERO, ours, Descriptor::default(), false);
         assert_eq!(wire.open[&node], [theirs, ours]);

@@ -6,7 +6,7 @@
 
 mod admission;
 mod notices;
-pub mod seeds;
+mod seeds;
 mod waits;
 
 use std::ops::Range;
