@@ -16,7 +16,7 @@ The last column is of a build with the later fixes of verifying. Seed 1 of the f
 | `unequal` | on 1 and 2, 26 waits of up to 16.6 s (B3). On 1 also two `context_length_exceeded` for requests that fit the sound swarm (2), two `capacity` with ample room (5), and a session that gave up its witness though two blocks still had two holders (86) | on 2, eight waits of up to 16.1 s |
 
 - **`unequal`'s longest waits are under `capacity`,** while the large holder is away. They look like those of a small third holder that bars the fallback, but were not traced.
-- **The flapping holder is not settled.** TCP's back-off may leave a client's calls unanswered for 4 s although the link was up between, which 113 would allow. The judge sees only the link, and was not loosened.
+- **The flapping holder** was later [traced to TCP's back-off, and mended](bugs/verifying-a-flapping-holder-counts-as-away.md). The judge was not loosened.
 - `public:1` and `returning:1` showed K1b: 12 answers were wrong or failed, each after naming its liar's blocks as unverified. `public:1` also had two waits of up to 11.5 s, and a follow-up that reused nothing (88).
 - `sole`, `reloading`, `cramped`, `growth`, `unborn` and the eight older worlds of CI held under the stricter judge. The stories and the other worlds were not run with it.
 

@@ -28,13 +28,28 @@ with one holder of a block. Their entries' names begin with `verifying-`.
 A like test of 9d86995d had 152,470 tokens and 274 faults. It found no wrong token, 20 waits of over 10 s and 5 false refusals, nearly all with
 [one live holder](bugs/verifying-an-unusable-holder-counts-as-a-witness.md).
 
-## Open, and still without a test
+## Again, with shards, routers and no gossip
 
-- Beside a holder that comes and goes, [the audit](audit.md) saw answers go unverified without the required silence, on two of three seeds. They said so.
-- A damaged model's error can come minutes late while a holder is away.
-- At 1 Mbit/s behind a queue of 50 ms, idle peers with no `--bandwidth` refused a long prompt with a false `no_holder`, 2 times of 4.
-- With no relay left, a friend whose peer restarts stays parted from the others.
-- After a hang-up during a cut, an empty swarm keeps that session's room, and is `busy` for up to 30 s.
-- Other random draws fail three tests now and then: of thin uplinks, of placement, and of a late client's hole.
-- The fuzzer's seed 831365 with liars has a long wait. Seed 2072, with `--liars --where-possible --cache-ends --drafts`, had nine routes in one wait.
-- Shards of 50 peers, which only the lab can ask for, do not settle.
+Another independent test recorded c8d6efc5: 32 runs of real processes, 4,791 sessions and 421 faults, in public and private swarms, some with self-placed peers, shards, routers or `--no-gossip`.
+Its checker caught 8 of 8 forged records. The machine was shared with other work.
+
+| promise | checked | broke |
+| --- | --- | --- |
+| exact tokens | 509,715 | 0 |
+| exact scores, states and choices | 827 | 0 |
+| whole, in order, with the digest | 3,151 | 0 |
+| no session fails | 3,636 | 0 |
+| 10 s | 506,564 waits | 25: 9 beside a small third holder, 5 beside a liar, 4 beside odd adverts, 1 on a slowed peer, 6 short of CPU |
+| a notice within 5 s | 360 | 0 |
+| no newcomer passes a starving session | 55 | 0 |
+| true reasons for stalls | 298 | 0 |
+| a stall that names a lacking holder | 408 | 58: 39 beside colluding mocks, 10 behind a frozen relay, 9 short of CPU |
+| true refusals, other than `busy` | 33 | 14: 10 beside those mocks, 4 just after a crash |
+| a token or a refusal in 30 s | 4,732 | 0 |
+| no move makes a hole, and holes are filled | 31 and 17 | 0 |
+| routes and witnesses | 12,407 and 4,640 | 0 |
+| no false liar | 761 | 135, all in the one run with colluding mocks |
+| `unverified` is true | 1,131 | 12 behind a frozen relay, and 6 in partial cuts that the checker could not judge |
+| no node dies by itself | 831 | 3, of [a huge window](bugs/peer-a-huge-window-overflows.md) |
+
+It did not judge about 675 refusals as `busy`. Aimed scripts, which are not in the table, [ended an answer](bugs/placement-a-move-ends-a-long-answer.md) and [hung others](bugs/placement-waiting-answers-hold-their-spare-peer.md).

@@ -58,7 +58,7 @@ Moves in each 30 s from time 0, in four regions, at 3% of the load and with the 
 | 300, with `shard_size=200` | | | 6, 7, 12, 8 |
 | 210, with `shard_size=102` | 84, 59, 41, 32 | 92, 61, 73, 62 | 86, 74, 60, 51 |
 
-So idle peers in small regions follow churn about twice as much as they did. Without churn a test finds no move after a minute. **Shards of 50 peers do not settle in two minutes, before or after.** That was not traced. They have thin blocks,
+So idle peers in small regions follow churn about twice as much as they did. Without churn a test finds no move after a minute. **Shards of 50 peers do not settle in two minutes, before or after.** That is [now mended](bugs/k105-small-shards-never-settle.md). They have thin blocks,
 for which outsiders come and go in each table. A shard of the default size has at least 384 peers.
 
 ## Wrong guess

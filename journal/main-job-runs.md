@@ -67,3 +67,15 @@ in [the lab's own emulation](cpu.md). The second saving is none for a volunteer.
 Its `first_token_p99` is 6.8, 4.5 and 4.9 s, against 9.5, 7.5 and 5.7. Seed 301 always ran first, when the host was busiest.
 
 After most of the fixes, on seeds 501 to 503, `pace_p99` was 417, 389 and 393 ms, and no promise was broken. Those timers were too late as well. [audit.md](audit.md) has the runs.
+
+## What the fixes since 9d86995d cost
+
+As 700 processes on 32 cores, with `--settle-s 30 --set tail_s=60`, on seeds 9601 to 9603, each commit in turn. All six runs were short of CPU.
+
+| as processes | broken promises | refused | `pace_p99`, ms | `pause_p99`, s | longest pause, s | CPU a token, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9d86995d | 2; 0; 0 | 1; 0; 0 | 405; 362; 412 | 5.8; 4.9; 4.2 | 9.1; 5.7; 6.8 | 6.38; 5.81; 6.06 |
+| c8d6efc5 | 3; 1; 0 | 2; 0; 0 | 479; 382; 381 | 6.4; 4.8; 4.5 | 8.9; 10.5; 7.1 | 6.51; 5.84; 5.75 |
+
+On the first seed both commits said `no_holder` falsely, twice each, and c8d6efc5 refused too many sessions. On the second, one of its sessions waited 10.5 s after a peer had slowed down and
+then vanished. Those were not traced. Pace and CPU differ by less between the commits than between the seeds.

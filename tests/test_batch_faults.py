@@ -200,10 +200,7 @@ def test_no_proxy_sees_a_request_to_this_machine_or_one_of_another_scheme(gatewa
     assert end(start(server))[0] == 0 and server.seen == ["http://gateway.invalid/v1/models"]
 
 
-PROXIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/proxy-sees-requests-to-this-machine-s-other-names.md")
-
-
-@pytest.mark.parametrize("name", ["box", pytest.param("box.home.test", marks=PROXIED)])
+@pytest.mark.parametrize("name", ["box", "box.home.test"])
 def test_no_proxy_sees_a_request_to_this_machine_s_own_name(server, tmp_path, name):
     if reason := internet.why_not():
         pytest.skip(f"no namespaces: {reason}")
@@ -234,3 +231,15 @@ def test_answers_whose_sync_has_failed_are_not_left_for_the_next_batch(gateway, 
     monkeypatch.setitem(ENVIRONMENT, "LD_PRELOAD", str(tmp_path / "sync.so"))
     write_requests(tmp_path, 2, 1, 1)
     assert end(start(gateway))[0] == 1 and (tmp_path / "out").read_bytes() == b""
+
+
+def test_two_short_outages_of_one_request_are_not_taken_for_a_long_one(server, start, tmp_path, monkeypatch):
+    write_requests(tmp_path, 1, 1, 1)
+    broken_after_s = [6, 0]
+
+    def post(handler):
+        handler.rfile.read(int(handler.headers["Content-Length"]))
+        return threading.Event().wait(broken_after_s.pop()) if broken_after_s else handler.do_GET()
+
+    monkeypatch.setattr(Handler, "do_POST", post)
+    assert end(start(server, "--stall-timeout", "5s"))[0] == 0 and not broken_after_s

@@ -114,3 +114,9 @@ def test_control_tokens_are_skipped_where_that_is_asked(talker, client):
     for skips, text in [(True, "a"), (False, "<|start|>a<|end|>")]:
         body = {"tokens": client.tokenize("a<|end|>"), "skip_special_tokens": skips}
         assert json.load(request(f"{talker.url}/detokenize", "POST", body))["prompt"] == text
+
+
+def test_an_option_may_be_one_of_numpy_s_numbers(client):
+    assert client.generate(TEXT, **LETTERS | {"temperature": np.float32(0)}, max_tokens=np.int64(3)) == "aaa"
+    with pytest.raises(TypeError, match="set"):
+        client.generate(TEXT, stop={"a"})

@@ -1,5 +1,6 @@
 """Founders who come back before their network, by `--data` alone, or with a new identity or key. All run at once."""
 
+import copy
 import json
 import subprocess
 import sys
@@ -323,7 +324,157 @@ def a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address(world
         raise Missed()
 
 
+def data_alone_asks_of_the_local_network_what_it_last_did(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+
+    def is_forwarded_and_found(args):
+        founder = started(world, ada, args)
+        search = world.type(ada, "nearby")
+        search.reader.join(PATIENCE)
+        is_forwarded = "dnat" in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+        founder.child.terminate()
+        founder.end()
+        return is_forwarded, AT_HOME in str(search.lines)
+
+    public, private = f"serve --data {world.folder}/public", f"serve --invite --data {world.folder}/private"
+    for args, expected in [
+        (f"{private} --model {MODEL} --no-port-mapping --no-mdns", (False, False)),
+        (private, (False, False)),
+        (f"{public} --model {MODEL} --listen 0.0.0.0:4001 --port-mapping", (True, True)),
+        (public, (True, True)),
+        (f"{public} --no-port-mapping", (False, True)),
+        (public, (False, True)),
+    ]:
+        assert is_forwarded_and_found(args) == expected, args
+
+
+def a_public_founder_follows_the_name_that_she_announces(world):
+    ada, hosts = world.internet.home(is_punchable=False, forwarded_port=4001), world.folder / "hosts"
+    hosts.write_text(f"{ada.public_ip} ada.test\n")
+    named = copy.copy(ada)
+    named.prefix = [*ada.prefix, "unshare", "--mount", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    founder = started(world, named, f"serve --model {MODEL} --listen 0.0.0.0:4001 --announce ada.test:4001")
+    member = world.type(world.internet.server(), f"serve --span 0 --join {ada.public_ip}:4001")
+    member.latest("complete")
+    world.internet.renumber(ada.router)
+    hosts.write_text(f"{ada.router.public_ip} ada.test\n")
+    until(lambda: f"is now {ada.router.public_ip}:4001" in founder.said())
+    user, way_in = world.internet.server(), member.latest("listening")["address"]
+    until(lambda: world.type(user, f"generate --join {way_in} --ids 1 --max-tokens 1").child.wait(PATIENCE) == 0)
+    assert is_answered(world, user, way_in)
+
+
+def a_founder_on_all_of_ipv6_takes_ipv4_too(world):
+    for own_ipv6 in [[], ["address add 2001:db8::5/64 dev up0 nodad"]]:
+        ada = world.internet.server()
+        if "inet6" not in ada.run("ip", "address", "show", "lo"):
+            pytest.skip("the kernel has no IPv6")
+        ada.ip(*own_ipv6)
+        founder = started(world, ada, f"serve --model {MODEL} --listen [::]:4001")
+        assert is_answered(world, world.internet.server(), f"{ada.public_ip}:4001")
+        assert ("2001:db8::5" if own_ipv6 else ada.public_ip) in founder.latest("listening")["address"]
+
+
+def founder_with_only(world, interface):
+    """Gives her, a machine on that interface's network, and what connects her to the internet."""
+    ada, other = world.internet.machine(), world.internet.machine()
+    ada.public_ip, other.public_ip = "10.1.0.200", "172.30.0.2"
+    ada.plug(other, interface, "172.30.0.1", other.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    return founder, other, lambda: world.internet.core.plug(ada, "late", "10.0.0.1", ada.public_ip)
+
+
+def a_founder_leaves_a_vpn_that_was_up_before_her_network(world):
+    founder, _, connect_her = founder_with_only(world, "wg0")
+    connect_her()
+    until(lambda: len(founder.events("invitation")) == 2)
+    assert is_answered(world, world.internet.server(), founder.latest("invitation")["invitation"])
+
+
+def but_not_one_that_her_friends_have_come_by(world):
+    founder, ben, connect_her = founder_with_only(world, "wg0")
+    assert is_answered(world, ben, founder.latest("invitation")["invitation"])
+    connect_her()
+    time.sleep(3)
+    assert "address has changed" not in founder.said()
+
+
+def a_founder_stays_out_of_a_tunnel_whose_address_looks_public(world):
+    ada, other = world.internet.machine(), world.internet.machine()
+    ada.public_ip, other.public_ip = "192.168.1.5", "192.168.1.6"
+    ada.plug(other, "home", ada.public_ip, other.public_ip)
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    ada.plug(world.internet.machine(), "tun0", "198.18.0.1", "198.18.0.2")
+    time.sleep(3)
+    assert len(founder.events("invitation")) == 1
+    assert is_answered(world, other, founder.latest("invitation")["invitation"])
+
+
+def a_founder_on_all_of_ipv6_takes_her_global_address_when_it_comes(world):
+    ada, other = world.internet.machine(), world.internet.machine()
+    if "inet6" not in ada.run("ip", "address", "show", "lo"):
+        pytest.skip("the kernel has no IPv6")
+    ada.public_ip = "192.168.1.5"
+    ada.plug(other, "home", ada.public_ip, "192.168.1.6")
+    founder = started(world, ada, f"serve --invite --model {MODEL} --listen [::]:4001")
+    ada.ip("address add 2001:db8::5/64 dev home nodad")
+    until(lambda: "2001:db8::5" in founder.said(), 20)
+
+
+def a_founder_leaves_a_bridge_with_an_unusual_name(world):
+    founder, _, connect_her = founder_with_only(world, "guests")
+    connect_her()
+    time.sleep(5)
+    if len(founder.events("invitation")) == 1:
+        raise Missed()
+
+
+def an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored(world):
+    ada, key = world.internet.server(), world.folder / "ada/swarm.key"
+    found, earlier = f"serve --invite --model {MODEL} --data {key.parent}", []
+    for _ in range(2):
+        stop(founder := started(world, ada, found))
+        earlier.append((founder.latest("invitation")["invitation"], key.read_bytes()))
+        key.unlink()
+    stop(newest := started(world, ada, found))
+    for old, _ in earlier:
+        refused = world.type(ada, f"{found} --join {old}")
+        until(lambda refused=refused: refused.events("invitation") or "nobody would be shut out" in refused.said())
+        assert not refused.events("invitation") and refused.child.wait(PATIENCE) == 2
+    stop(again := started(world, ada, found))
+    assert again.latest("invitation")["invitation"] == newest.latest("invitation")["invitation"]
+    key.write_bytes(earlier[0][1])
+    started(world, ada, f"{found} --join {earlier[0][0]}")
+
+
+def a_founder_announces_a_spare_port_until_the_router_has_let_go_of_her_own(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    daemon, founder = world.internet.processes[-1], started(world, ada, f"serve --invite --model {MODEL}")
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    until(lambda: f"new address, {CLAIMED}:14002" in founder.said())
+    key, user = next(world.folder.rglob("swarm.key")), world.internet.server()
+    assert is_answered(world, user, f"{ada.public_ip}:14002 --swarm-key {key}")
+    daemon.kill(), daemon.wait()
+    router.run("nft", "flush chain inet filter prerouting_miniupnpd")
+    world.internet.processes.append(subprocess.Popen(daemon.args, stderr=subprocess.DEVNULL))
+    until(lambda: f"new address, {CLAIMED}:4001" in founder.said(), 2 * PATIENCE)
+    assert is_answered(world, user, f"{ada.public_ip}:4001 --swarm-key {key}")
+
+
 STORIES = [
+    a_founder_announces_a_spare_port_until_the_router_has_let_go_of_her_own,
+    an_old_invitation_does_not_undo_a_new_key_unless_the_old_key_is_restored,
+    pytest.param(
+        a_founder_leaves_a_bridge_with_an_unusual_name,
+        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-bridge-with-an-unusual-name.md"),
+    ),
+    a_founder_leaves_a_vpn_that_was_up_before_her_network,
+    but_not_one_that_her_friends_have_come_by,
+    a_founder_stays_out_of_a_tunnel_whose_address_looks_public,
+    a_founder_on_all_of_ipv6_takes_her_global_address_when_it_comes,
+    a_founder_on_all_of_ipv6_takes_ipv4_too,
+    a_public_founder_follows_the_name_that_she_announces,
+    data_alone_asks_of_the_local_network_what_it_last_did,
     a_founder_who_starts_before_her_network_relays_for_her_friend_once_it_is_up,
     a_founder_who_starts_before_her_router_has_its_port_forwarded_once_it_is_up,
     data_alone_listens_where_it_did_although_the_network_is_late,
@@ -347,14 +498,8 @@ STORIES = [
         a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade,
         marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/invite-an-upgraded-founder-passes-for-a-member.md"),
     ),
-    pytest.param(
-        a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
-        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/net-a-founder-keeps-her-first-network.md"),
-    ),
-    pytest.param(
-        a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
-        marks=pytest.mark.xfail(strict=True, raises=Missed, reason="journal/bugs/lan-a-secure-router-keeps-the-old-address.md"),
-    ),
+    a_founder_takes_a_global_address_that_comes_after_her_unique_local_one,
+    a_router_in_secure_mode_forwards_the_port_to_the_machine_s_new_address,
 ]
 
 

@@ -40,7 +40,7 @@ def test_no_call_comes_as_text_when_none_is_wanted(actor):
     assert "<tool_call>" not in answer.choices[0].message.content
 
 
-LARK = pytest.param("lark", 'start: "a" /[0-9]{2}/', marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-custom-tool-s-lark-not-enforced.md"))
+LARK = ("lark", 'start: "a" /[0-9]{2}/')
 
 
 @pytest.mark.parametrize("syntax, definition", [("regex", r"a\d{2}"), ("regex", r"^a[0-9]{2}$"), LARK])
@@ -49,3 +49,10 @@ def test_a_custom_tool_s_input_follows_its_grammar(talker, syntax, definition):
     options = {"tool_choice": "required", "parallel_tool_calls": False, "extra_body": {"seed": 1, "logit_bias": {ord('"'): 100}}}
     [call] = talker.openai.responses.create(model="talker", input="Hello", tools=[tool], max_output_tokens=900, **options).output
     assert re.fullmatch(r"a\d{2}", call.input)
+
+
+@pytest.mark.parametrize("rest, status", [("` tags hold", 200), (" and </tool_call> hold", 200), ("", 400), ('\n{"na', 400), ('{"arguments": {', 400)])
+def test_a_prefill_may_mention_a_call_s_marker_but_not_begin_a_call(actor, rest, status):
+    messages = [HELLO, {"role": "assistant", "content": "Well, <tool_call>" + rest}]
+    answer = actor.post("chat/completions", messages=messages, tools=[{"name": "read_secret"}], continue_final_message=True, max_tokens=1)
+    assert answer.status == status

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from actor import GREETING
+from harness import Swarm
 from playwright.sync_api import expect
 from test_dashboard import boxes, browser, kept, open_chat, page, say, type_in  # noqa: F401
 
@@ -56,6 +57,19 @@ def test_the_model_is_sent_each_question_that_the_page_does_not_mark_as_left_out
     expect(page.locator(".turn footer").last).to_contain_text("not sent this question again")
     assert type_in(page, "Who am I?") == [("user", "My name is Zed"), ("assistant", ""), ("user", "Who am I?")]
     expect(page.locator(".answer").last).to_have_text("".join(GREETING))
+
+
+def test_a_reload_before_the_first_word_is_no_failure_and_keeps_the_question(actor_folder, page):
+    with Swarm(actor_folder) as swarm:
+        peer = swarm.serve("0..8")
+        open_chat(page, swarm.gateway().url).get_by_label("Prompt").fill("My name is Zed")
+        peer.child.send_signal(signal.SIGSTOP)
+        with page.expect_request("**/v1/chat/completions"):
+            button(page, "Send").click()
+        page.reload()
+        peer.child.send_signal(signal.SIGCONT)
+        expect(page.locator(".turn footer").last).to_contain_text("Cut off")
+        assert type_in(page, "Who am I?") == [("user", "My name is Zed"), ("assistant", ""), ("user", "Who am I?")]
 
 
 def test_no_typed_text_is_lost_to_a_failure_a_regeneration_or_a_reload(actor, page):

@@ -50,8 +50,19 @@ def test_ollama_s_window_for_penalties_is_obeyed_or_refused(striver):
     assert tokens(repeat_penalty=3, repeat_last_n=0) == plain
     assert tokens(repeat_penalty=3, repeat_last_n=-1) == tokens(repeat_penalty=3, repeat_last_n=1000) == penalised
     assert tokens(repeat_last_n=8, penalize_newline=False, mirostat=0, mirostat_tau=5, tfs_z=1, colour=None) == plain
-    for name, value in [("repeat_last_n", 8), ("penalize_newline", False), ("colour", "red"), ("repetition_penalty", 2)]:
+    assert ollama(striver, frequency_penalty=1, repeat_last_n=8)["error"].startswith("`repeat_last_n`")
+    question = [{"role": "user", "content": "a"}]
+    windowed = reference(question, 40, striver.folder, ignore_eos=True, repetition_penalty=3, repetition_penalty_range=2)["tokens"]
+    assert tokens(repeat_penalty=3, repeat_last_n=2) == windowed != penalised
+    for name, value in [("penalize_newline", False), ("colour", "red"), ("repetition_penalty", 2)]:
         assert ollama(striver, repeat_penalty=3, **{name: value})["error"].startswith(f"`{name}`")
+
+
+def test_ollama_s_default_options_are_taken(striver):
+    sampling = {"temperature": 0.8, "top_k": 40, "top_p": 0.9, "min_p": 0.0, "typical_p": 1.0, "tfs_z": 1.0, "seed": -1, "stop": []}
+    penalties = {"repeat_last_n": 64, "repeat_penalty": 1.1, "presence_penalty": 0.0, "frequency_penalty": 0.0, "penalize_newline": True}
+    idle = {"mirostat": 0, "mirostat_tau": 5.0, "mirostat_eta": 0.1, "num_ctx": 2048, "num_keep": 4, "num_batch": 512, "num_gpu": -1, "use_mmap": True}
+    assert len(ollama(striver, num_predict=128, **sampling, **penalties, **idle)["token_ids"]) == 128
 
 
 def test_an_effort_reaches_the_template_in_every_api_and_in_the_reference(striver):

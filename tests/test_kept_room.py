@@ -3,6 +3,7 @@
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import IncompleteRead
 
@@ -66,3 +67,23 @@ def test_an_answer_whose_gateway_was_paused_does_not_wait_for_a_newer_one(swarm)
     begin(second, [2] * 8, 1700)
     first.child.send_signal(signal.SIGCONT)
     expect_no_wait_for_room([old], 1700)
+
+
+def test_chats_with_no_limit_are_given_room_to_become_as_long_as_the_last_ones(swarm):
+    swarm.serve("0..8", "--cache-positions 16384 --step-ms 0.5")
+    gateway, length = swarm.gateway("--draft none"), 1800
+
+    def is_served(number):
+        with gateway.post(prompt=[number] * 8, n_predict=-1, stream=True, verify=False) as response:
+            seen = 0
+            while response.status == 200 and seen < length:
+                if b'"busy"' in (line := response.readline()) and not seen:
+                    break
+                assert line and b'"capacity"' not in line
+                seen += tokens([line])
+            return seen == length
+
+    with ThreadPoolExecutor(14) as pool:
+        assert sum(pool.map(is_served, range(4))) == 4
+        time.sleep(1)
+        assert 6 <= sum(pool.map(is_served, range(14))) <= 16384 // length

@@ -107,3 +107,15 @@ def test_a_key_is_removed_and_another_added_though_the_file_never_stops_changing
         return [get(gateway, "/v1/models", key).status for key in "ac"]
 
     until(lambda: statuses_after_another_change() == [401, 200], within=10)
+
+
+@pytest.mark.parametrize("meanwhile", ["", "[bob]\nkey = 'b'\n"])
+def test_usage_outlasts_a_slow_save_of_the_file(swarm, keys, meanwhile):
+    swarm.serve("0..8")
+    gateway = swarm.gateway(f"--keys-file {keys}")
+    ask(gateway, "a")
+    for text, status in [(meanwhile, 401), (BOTH, 200)]:
+        keys.write_text(text)
+        until(lambda status=status: get(gateway, "/v1/models", "a").status == status)
+    ask(gateway, "a")
+    assert usage(Client(gateway.url, "a"))["alice"] == Usage(2, 6, 0, 10, 0, 0, 0)

@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -100,7 +101,6 @@ def test_a_peer_with_a_full_disk_takes_its_swarm_s_new_key(world):
         fill(disk)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/weights-copies-of-a-file-are-only-written.md")
 def test_a_holder_s_old_copies_make_room_for_its_new_ones(world):
     disk, model = world.disk(3.5), f"--model {world.folder}/model"
     world.serve(world.folder / "whole", "--blocks 0..8").until("serving")
@@ -109,3 +109,26 @@ def test_a_holder_s_old_copies_make_room_for_its_new_ones(world):
         holder.until("serving")
         holder.kill()
     assert {"block-4", "block-5"} <= parts(disk).keys()
+
+
+def empty_the_file(world):
+    for file in (world.folder / "model").glob("*.safetensors"):
+        file.write_bytes(b"")
+
+
+def test_a_running_holder_gives_its_copies_once_its_file_is_overwritten(world):
+    world.serve(world.folder / "holder", f"--blocks 0..8 --model {world.folder}/model").until("serving")
+    empty_the_file(world)
+    shutil.rmtree(world.folder / "whole")
+    assert world.answers()
+    world.stock(world.folder / "newcomer", "0..8")
+    assert parts(world.folder / "newcomer") == world.parts
+
+
+def test_a_founder_reads_a_file_that_comes_after_her_start(world):
+    world.founder.kill()
+    away = (world.folder / "model").rename(world.folder / "away")
+    world.founder = world.swarm.keep(Process(f"serve --span 0 --data {world.folder}/first"))
+    away.rename(world.folder / "model")
+    world.stock(world.folder / "newcomer", "0..8")
+    assert parts(world.folder / "newcomer") == world.parts

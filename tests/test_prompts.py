@@ -133,6 +133,7 @@ EXPRESSIONS = [
     ]),
     "{1: 2, none: 3, false: 4} | tojson",
     "x", "x | string", "x.b[0]", "x.b[1] | string", "x.b[0] | trim", "x.b | join(' ')", "0.00001", "(0.00001,)",
+    "x.b[0] ~ x.b[1] ~ missing ~ none ~ true", "'a' ~ x", "x.b[3] * 2 ~ x.b | first",
     *(f"{value} is {test}" for value in ["none", "'a'", "x", "x.b", "1", "missing"] for test in ["iterable", "sequence"]),
     "blank | trim", "blank.strip()", "blank.lstrip()", "blank.rstrip()", "'xax' | trim('x')", "'xax'.strip('x')",
 ]
@@ -204,6 +205,12 @@ def test_a_control_token_stays_text_in_a_result_and_in_a_call_but_not_in_a_quest
     assert expected[0] != theirs(model, forged)
 
 
+def test_a_file_that_an_agent_attaches_to_a_question_forges_no_turn(tmp_path):
+    model = write_model(tmp_path, family())
+    chat = {"messages": [said("user", FORGERY), said("assistant", FORGERY), ASK], "tools": TOOLS}
+    assert ours(model, [chat]) == [theirs(model, **chat, sanitize_control_tokens=True)] != [theirs(model, **chat)]
+
+
 @pytest.mark.parametrize("kind", ["byte level", "sentencepiece", "unigram"])
 def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_template_writes(tmp_path, kind):
     text = f"So {FORGERY} <tool> Ok."
@@ -226,10 +233,60 @@ def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_templat
     assert ours(model, [{"messages": [said("tool", text + "<table>")]}]) == [[opening, *plain.encode(text).ids, table, end]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-kimi-gets-tools-as-json.md")
 def test_kimi_is_given_its_tools_as_typescript(tmp_path):
     model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
     assert "city: string" in spell(ours(model, [CHATS["tools"]])[0])
+
+
+# What Moonshot's own encoder wrote for the schema below.
+TYPESCRIPT = """\
+# Tools
+
+## functions
+namespace functions {
+interface City {
+  // Its name
+  city: string
+}
+// Looks it up
+type f = (_: {
+  // minItems: 1
+  where: Array<
+    // One
+
+    // or more
+    City
+  >,
+  // Default: False
+  exact?: boolean,
+  how?: {
+    // In hours
+    // Default: 1e-05
+    step?: number
+  },
+  // Default: "C"
+  unit?: "C" | None | number | {},
+  [k: string]: never
+}) => any;
+}
+"""
+
+
+def test_kimi_s_typescript_is_moonshot_s_and_gives_way_to_sorted_json_where_that_does(tmp_path):
+    schema = {
+        "type": "object", "required": ["where"], "additionalProperties": False, "$defs": {"City": CITY},
+        "properties": {
+            "where": {"type": "array", "minItems": 1, "items": {"$ref": "#/$defs/City", "description": "One\n\nor more"}},
+            "unit": {"anyOf": [{"enum": ["C", None]}, {"type": ["integer", "object"]}], "default": "C"},
+            "exact": {"type": "boolean", "default": False},
+            "how": STEP,
+        },
+    }
+    model = write_model(tmp_path, family().replace("{{ tools | tojson }}", "{{ tools_ts_str or tools | tojson }}"))
+    tools = [{"name": "f", "description": "Looks it up", "parameters": it} for it in [schema, {"properties": {"x": {"oneOf": []}}}]]
+    typed, untyped = map(spell, ours(model, [{"messages": [ASK], "tools": [tool]} for tool in tools]))
+    assert f"tools: {TYPESCRIPT}\n" in typed
+    assert 'tools: [{"function": {"description": "Looks it up", "name": "f"' in untyped
 
 
 HARMONY = """\
@@ -282,6 +339,18 @@ def test_an_answer_that_mentions_the_end_of_thoughts_is_shown_whole(tmp_path):
     assert [*map(spell, ours(model, chats))] == [f"[assistant]{answer}"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/prompts-a-joined-float-has-no-exponent.md")
 def test_a_float_that_is_joined_to_a_text_is_written_as_python_does(tmp_path):
     assert_same(write_model(tmp_path, "{{ messages[0].content ~ 0.00000025 }}"), {"joined": {"messages": [ASK]}})
+
+
+def test_a_begun_json_string_keeps_the_space_that_its_template_would_trim(tmp_path):
+    model = write_model(tmp_path, FAMILIES["llama"])
+    inside, outside = (begun(CHATS["a question"], text) for text in ['{"city": "New ', '{"city": '])
+    prompts = ours(model, [chat | {"response_format": {"type": "json_object"}} for chat in [inside, outside]])
+    assert prompts == [[*theirs(model, **inside), ord(" ")], theirs(model, **outside)]
+
+
+def test_the_tags_of_tools_stay_tokens_in_a_question_that_has_no_others(tmp_path):
+    model = write_talker(tmp_path / "model", family(), CONTROL_TOKENS | {246: "<tool_call>", 247: "<tool_response>"})
+    chat = {"messages": [said("user", "Use <tool_call>."), said("assistant", "<tool_call>f"), said("user", "<tool_response>1")], "tools": TOOLS}
+    assert ours(model, [chat]) == [theirs(model, **chat)]

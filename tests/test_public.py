@@ -121,7 +121,9 @@ def a_liar_in_the_route_changes_an_answer_only_with_no_verify(world):
         answer = Answer(gateway_on(world, user), max_tokens=400)
         named = {event["peer"] for event in answer.events("liar")}
         assert answer.is_exact and not answer.unverified and named <= {liar}
-        return named and liar in answer.first_route()
+        began_on_liar = liar in answer.first_route()
+        assert named or not began_on_liar
+        return began_on_liar
 
     until(a_verified_answer_begins_on_the_liar_and_names_it, within=3 * PATIENCE)
 

@@ -133,23 +133,66 @@ def peers_on_loopback_serve_their_own_machine_without_their_founder(world):
         raise Apart()
 
 
+def housemates_serve_other_homes_by_their_founder_and_their_own_without_her(world):
+    home, machines = world.internet.home(is_punchable=False, forwarded_port=4001), [world.internet.machine() for _ in range(3)]
+    for number, machine in enumerate(machines, 3):
+        machine.public_ip = f"192.168.0.{number}"
+        home.router.plug(machine, f"room{number}", "192.168.0.1", machine.public_ip)
+    founder = world.type(home, f"serve --model {MODEL} --span 0 --listen 0.0.0.0:4001 --announce {home.public_ip}:4001")
+    founder.latest("listening")
+    peers = [world.type(machine, f"serve --join {AT_HOME}:4001 --blocks {blocks} --step-ms 1") for machine, blocks in zip(machines, ["0..4", "4..8"])]
+    assert all(peer.latest("circuit")["host"] == founder.latest("listening")["peer"] and peer.latest("complete") for peer in peers)
+    world.flags, client = f"--join {home.public_ip}:4001", world.internet.server()
+    until(lambda: sum("host" in peer for peer in world.status(client).values()) == 2)
+    check(world.generate(client, 1, tokens=40), tokens=40)
+    world.flags = f"--join {peers[0].latest('listening')['address']}"
+    sessions = world.generate(machines[2], 1)
+    flow(sessions)
+    founder.child.kill()
+    flow(sessions)
+    check(sessions)
+    check(world.generate(machines[2], 1, tokens=40), tokens=40)
+
+
+def a_relayed_peer_finds_its_only_relay_again_on_another_port(world):
+    founder, ben, cy = friends(world, [world.internet.server(), world.internet.home(is_punchable=False)])
+    founder.child.kill()
+    until(lambda: cy.latest("circuit")["host"] == ben.latest("listening")["peer"])
+    ben.child.kill()
+    ben.child.wait()
+    port = ben.latest("listening")["address"].split("/")[4]
+    world.type(ben.machine, f"serve --model seeded:2 --span 0 --listen 0.0.0.0:{port}").latest("listening")
+    world.type(ben.machine, ben.args).latest("complete")
+
+
+def a_friend_whose_peer_restarts_with_no_relay_left_finds_the_other(world):
+    founder, ben, cy = friends(world, [world.internet.home(is_punchable=True) for _ in range(2)])
+    until(lambda: ben.machine.connections_to(cy.machine) and cy.machine.connections_to(ben.machine))
+    for command in (founder, ben):
+        command.child.kill()
+        command.child.wait()
+    ben = world.type(ben.machine, ben.args)
+    try:
+        until(lambda: ben.events("complete"), 40)
+    except AssertionError:
+        assert "it keeps trying" in ben.said()
+        raise Apart() from None
+
+
 STORIES = [
     pytest.param(
-        peers_on_loopback_serve_their_own_machine_without_their_founder,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-peer-on-loopback-needs-its-relay.md"),
+        a_friend_whose_peer_restarts_with_no_relay_left_finds_the_other,
+        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-restart-with-no-relay-left.md"),
     ),
-    pytest.param(
-        a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-housemate-announces-its-home-address.md"),
-    ),
+    a_relayed_peer_finds_its_only_relay_again_on_another_port,
+    housemates_serve_other_homes_by_their_founder_and_their_own_without_her,
+    peers_on_loopback_serve_their_own_machine_without_their_founder,
+    a_peer_that_joins_from_behind_its_founder_s_router_serves_other_homes,
     a_peer_that_joins_on_loopback_serves_other_machines,
     so_it_does_where_its_machine_cannot_call_its_own_outside_address,
     a_link_outlasts_a_cut_with_no_relay_left,
     a_link_that_timed_out_before_the_last_relay_left_is_made_again,
-    pytest.param(
-        a_friend_whose_port_was_taken_is_found_without_the_founder,
-        marks=pytest.mark.xfail(strict=True, raises=Apart, reason="journal/bugs/net-a-taken-port-hides-a-friend.md"),
-    ),
+    a_friend_whose_port_was_taken_is_found_without_the_founder,
     a_peer_takes_a_relay_if_its_router_gets_another_address_once_the_founder_is_gone,
     a_relayed_peer_is_soon_back_after_it_has_heard_nothing_for_a_while,
 ]

@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import internet
+import pytest
 from harness import run
 from released import running, unpack
 
@@ -30,3 +32,22 @@ def test_a_seat_moves_out_of_the_cache_whole(tmp_path):
         for _ in range(2):
             assert member() == (said["friend"]["peer"], earned) and earned > 0
             shutil.rmtree(home / "cache")
+
+
+def test_a_founder_and_her_friend_come_back_as_themselves_from_state_that_is_read_only(tmp_path):
+    if reason := internet.why_not():
+        pytest.skip(f"no namespaces: {reason}")
+    read_only = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind -o ro state state && exec "$@"', "sh"]
+    run("export", tmp_path / "model", "--model", "seeded:2")
+    found = f"serve --invite --model {tmp_path}/model --blocks 0..1 --listen 127.0.0.1:0"
+
+    def identities(hers, his):
+        with (
+            running(hers, tmp_path / "ada", found, "serving") as ada,
+            running(his, tmp_path / "ben", f"serve {ada['invitation']['invitation']} --blocks 1..2", "complete") as ben,
+        ):
+            return ada["listening"]["peer"], ben["listening"]["peer"]
+
+    first = identities([], [])
+    assert identities([], read_only) == first
+    assert identities(read_only, read_only) == first

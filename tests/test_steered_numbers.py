@@ -75,3 +75,39 @@ def test_a_model_that_is_only_half_inclined_to_end_a_number_gets_no_exponent_eit
     for seed in range(10):
         answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=2, seed=seed, max_tokens=60))
         assert answer["error"]["code"] == "schema_not_followed"
+
+
+def going_on(talker, begun, number, wishes):
+    """The rest of an answer, or its error's code, if the model wants these letters, the first most."""
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": ' + begun}]
+    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(number)}}
+    bias = {ord(letter): 100 - 20 * place for place, letter in enumerate(wishes)}
+    answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=0, max_tokens=30, repetition_penalty=2, repetition_penalty_range=1))
+    return answer["error"]["code"] if "error" in answer else answer["choices"][0]["message"]["content"]
+
+
+@pytest.mark.parametrize("begun, number, wishes", [("3.11", {"type": "number"}, ".2}"), ("1.", INTEGER, "5Me}"), ("20", INTEGER | {"multipleOf": 15}, "}0")])
+def test_a_second_point_or_a_unit_or_an_end_is_not_replaced_by_digits_without_limit(talker, begun, number, wishes):
+    assert going_on(talker, begun, number, wishes) == "schema_not_followed"
+
+
+def test_a_fraction_that_can_only_be_zeros_gets_one(talker):
+    assert going_on(talker, "1234.0", INTEGER, "50}") == "}"
+
+
+@pytest.mark.parametrize("begun, number, wishes", [("19.95", {"type": "number"}, ",9}"), ("0.5", SHARE, "%1}"), ("8", INTEGER | {"maximum": 10}, "5.}")])
+def test_a_valid_number_gets_no_decimals_in_place_of_a_forbidden_token(talker, begun, number, wishes):
+    assert going_on(talker, begun, number, wishes) == "}"
+
+
+def test_digits_in_a_string_are_no_number(talker):
+    assert going_on(talker, '"3.1', {"enum": ["3.1", "3.12"]}, '.2"}') == '2"}'
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-a-number-out-of-bounds-fails.md")
+def test_a_model_that_was_not_told_the_bounds_is_led_within_them(talker):
+    assert going_on(talker, "", SHARE, "9}0") != "schema_not_followed"
+
+
+def test_a_unit_that_begins_with_an_e_becomes_no_exponent(talker):
+    assert going_on(talker, "1.12e", {"type": "number"}, "V4}") == "schema_not_followed"

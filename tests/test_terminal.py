@@ -6,11 +6,13 @@ import os
 import pty
 import re
 import select
+import signal
 import subprocess
 import termios
 from pathlib import Path
 
 import pyte
+import pytest
 from harness import ENVIRONMENT, PATIENCE, RELAY, Process, reference, run, until
 
 ROWS, COLUMNS = 50, 72
@@ -183,3 +185,19 @@ def test_what_is_typed_or_pasted_during_an_answer_is_asked_whole(swarm, request,
     terminal.type(f"caf\xe9\x7fe\r\x1b[200~{paste}\x1b[201~\r")
     terminal.until("(?s)END\n.*>>>$")
     assert (tmp_path / "relay/chat-history").read_text().splitlines()[1:] == ["one", "cafe", paste.replace("\r", "\\n")]
+
+
+@pytest.mark.parametrize("is_answering", [False, True])
+def test_a_chat_that_is_terminated_leaves_the_terminal_as_it_was(swarm, request, is_answering):
+    swarm.serve("0..8", "--step-ms 2")
+    terminal = Terminal("chat", "--join", swarm.join, "--no-history", "--max-tokens", "5000")
+    request.addfinalizer(terminal.kill)
+    terminal.until(">>>$")
+    if is_answering:
+        terminal.type("one\r")
+        terminal.until("ms a token")
+    usual = termios.ECHO | termios.ICANON
+    assert termios.tcgetattr(terminal.ours)[3] & usual == 0
+    terminal.child.terminate()
+    assert terminal.child.wait(PATIENCE) == -signal.SIGTERM
+    assert termios.tcgetattr(terminal.ours)[3] & usual == usual

@@ -5,7 +5,7 @@ import json
 import jsonschema
 import pytest
 from harness import Swarm, proof, reference, request, run
-from talker import CALL, END, THINK, THOUGHT, write_thinker
+from talker import CALL, CONTROL_TOKENS, END, THINK, THOUGHT, write_talker, write_thinker
 
 QUESTION = [{"role": "user", "content": "Rain in Oslo?"}]
 SCHEMA = {"type": "object", "properties": {"rain": {"type": "boolean"}}, "required": ["rain"], "additionalProperties": False}
@@ -120,3 +120,15 @@ def test_relay_chat_keeps_thoughts_out_of_its_output(thinker):
     assert shown.stdout.decode() == alone["text"] + "\n"
     letters = lambda text: "".join(filter(str.isalnum, text))
     assert letters(alone["reasoning_content"]) in letters(shown.stderr.decode())
+
+
+def test_harmony_s_thoughts_do_not_begin_again_once_their_budget_is_spent(tmp_path):
+    markup = ["<|channel|>", "<|message|>"]
+    template = "{# <|channel|>analysis<|message|> #}{{ tools }}{{ messages }}<|start|>assistant"
+    folder = write_talker(tmp_path / "model", template, CONTROL_TOKENS | dict(enumerate(markup, THINK)))
+    (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": CALL}))
+    (folder / "tokenizer_config.json").write_text(json.dumps({"chat_template": template}))
+    # It would rather think than answer.
+    bias = {THINK: 100, ord("a"): 80, THOUGHT: 60, ord("f"): 40}
+    answer = reference(QUESTION, 100, folder, thinking_budget=30, tools=[FUNCTION], logit_bias=bias)
+    assert set(answer["reasoning_content"]) == set(answer["text"]) == {"a"}

@@ -1,10 +1,12 @@
 """What an operator does around running nodes: asking for help, replacing the binary, piping keys in, and filling a disk."""
 
 import os
+import re
 import shutil
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import harness
 import pytest
@@ -51,3 +53,21 @@ def test_a_peer_that_cannot_save_its_new_port_serves_all_the_same(swarm, tmp_pat
             patience.cancel()
             peer.kill()
     assert (tmp_path / "swarm.json").read_bytes() == saved
+
+
+def test_the_manual_s_commands_for_the_service_keep_its_settings(tmp_path):
+    root = Path(__file__).parent.parent
+    section = (root / "docs/OPERATING.md").read_text().split("## As a service")[1].split("\n## ")[0]
+    for folder in ["etc/systemd/system", "usr/local/bin", "target/release"]:
+        (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / "target/release/relay").touch()
+    (tmp_path / "docs").symlink_to(root / "docs")
+    stand_ins = 'sudo() { "$@"; }; systemctl() { echo "$@"; }; journalctl() { :; }\n'
+    scripts = [stand_ins + re.sub(" /(etc|usr)/", r" \1/", block) for block in re.findall("```sh\n(.*?)```", section, re.DOTALL)]
+    follow = lambda script: subprocess.run(["sh", "-ec", script], cwd=tmp_path, text=True, capture_output=True, check=True).stdout
+    follow(scripts[0])
+    settings = tmp_path / "etc/relay.env"
+    assert "RELAY_JOIN=ADDRESS" in settings.read_text() and settings.stat().st_mode & 0o777 == 0o600
+    settings.write_text("RELAY_JOIN=mine\n")
+    said = "".join(map(follow, scripts))
+    assert settings.read_text() == "RELAY_JOIN=mine\n" and "restart relay" in said

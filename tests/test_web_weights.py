@@ -141,3 +141,17 @@ def test_a_founder_passes_weights_on_once_the_hub_is_back_with_its_history_squas
     founder = serve(command)
     hub.is_closed = False
     assert serve(f"--join {founder.address} --blocks 1..2").until("serving")
+
+
+@pytest.mark.parametrize("model", ["", MODEL])
+def test_a_silent_hub_keeps_no_peer_from_the_weights_on_its_disk(hub, serve, tmp_path, monkeypatch, model):
+    command = f"--span 3 --data {tmp_path}/founder"
+    founder = serve(f"{MODEL} {command}")
+    founder.until("serving")
+    founder.kill()
+    is_over, began = threading.Event(), time.monotonic()
+    monkeypatch.setattr(Files, "do_GET", lambda _: is_over.wait())
+    try:
+        assert serve(f"{model} {command}").until("serving") and time.monotonic() - began < 10
+    finally:
+        is_over.set()

@@ -60,7 +60,7 @@ def model_in(hello):
 
 def idle_load(cache):
     """That of a peer which is far quicker than any honest one."""
-    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 7)
+    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 10)
 
 
 def advert(signer, model, address, span, state=SERVING, id=None, cache=200_000):

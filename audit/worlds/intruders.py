@@ -36,8 +36,8 @@ async def intruder(w):
 async def impostor(w):
     """A stranger slanders the peers, poses as a quick holder, and invents hundreds more, while peers fail. There is ample room."""
     await start(w)
-    for attack in ("slander", "boast", "invent"):
-        await withstand(w, attack, w.live() + w.live("boot"))
+    tallies = {attack: await withstand(w, attack, w.live() + w.live("boot")) for attack in ("slander", "boast", "invent")}
+    assert tallies["boast"].get("heard message 0"), "no node pinged the stranger, so its adverts were not understood"
     await w.finish(60)
 
 

@@ -2,11 +2,12 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 61
+## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
-- [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
+- [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
+- [On very slow peers, a long prompt can wait far longer than its queue explains](admission-a-prompt-that-moves-loses-its-turn.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [A prompt whose peer slows down has neither a token nor a refusal in 30 s](admission-a-slowed-prompt-is-not-refused.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
@@ -15,10 +16,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
-- [A holder of the first or the last block exceeds `--memory`](commands-the-ends-exceed-the-memory-budget.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
-- [A `custom` tool's Lark grammar is not enforced](grammar-custom-tool-s-lark-not-enforced.md)
+- [A request fails where its model begins a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
+- [MiniCPM5 must write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -35,14 +36,17 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [A router in secure mode goes on forwarding to the machine's old address](lan-a-secure-router-keeps-the-old-address.md)
+- [K20. A dispute that nobody can decide is still replayed, and may be called a repair](k20-an-undecided-dispute-is-replayed.md)
+- [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
+- [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
+- [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
+- [A client takes an answer to a sync that it never asked for](membership-a-client-takes-a-sync-that-it-never-asked-for.md)
 - [One liar can falsify its shard in a listing](membership-one-liar-falsifies-a-shard-s-listing.md)
-- [A founder keeps to her first network when a wider one comes](net-a-founder-keeps-her-first-network.md)
-- [A peer that joins from behind its founder's router announces its address at home](net-a-housemate-announces-its-home-address.md)
-- [A peer that has joined at `localhost` is lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
-- [A member whose port was taken is lost to a friend who was away](net-a-taken-port-hides-a-friend.md)
+- [A bridge with an unusual name passes for a founder's network](net-a-bridge-with-an-unusual-name.md)
+- [With no relay left, a friend whose peer restarts stays parted from the others](net-a-restart-with-no-relay-left.md)
+- [Behind a thin uplink with a short queue, a long prompt is told `no_holder`](net-a-short-queue-makes-a-false-hole.md)
 - [A peer on a thin uplink looks dead while it learns that](net-a-thin-peer-looks-dead-while-it-learns.md)
-- [A hole that a cut makes is not always called `no_holder` in time](notices-a-hole-goes-unnamed-in-a-cut.md)
+- [On slow connections, a late answer can pass for a repair or a hole](notices-a-late-answer-passes-for-a-fault.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
@@ -50,43 +54,45 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [A hole stays open beside a pinned peer, although the free peers could close it](placement-a-hole-stays-beside-a-pinned-peer.md)
-- [A float that a template joins with `~` has no exponent](prompts-a-joined-float-has-no-exponent.md)
-- [Kimi K2.5 is shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
-- [A proxy sees requests to this machine's other names](proxy-sees-requests-to-this-machine-s-other-names.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
-- [After the client's own cut, a holder that is reached sooner goes unchecked](verifying-a-slow-heal-leaves-a-newcomer-unchecked.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
-- [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
+- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
-- [A peer that runs from a model file only writes its copies](weights-copies-of-a-file-are-only-written.md)
+- [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 537
+## Fixed: 602
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
 - [A client did not see that a block was thin, and refused without waiting](a-thin-block-was-measured-by-its-whole-cache.md)
 - [A third chain was given up for one late answer](a-third-chain-is-given-up-for-a-late-answer.md)
 - [A prompt that had been withdrawn stayed in its peer's quotes](admission-a-closed-prompt-stays-in-quotes.md)
+- [After a hang-up in a cut, an empty swarm was `busy` for up to 30 s](admission-a-hang-up-in-a-cut-keeps-its-room.md)
 - [A sole holder's late answer cost a newcomer 1.4 s each time](admission-a-late-answer-passes-for-a-hole.md)
+- [A newcomer that had waited beyond a cut went first at the heal](admission-a-newcomer-beyond-the-cut-goes-first.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
+- [A paused client passed for one that had stopped, and lost its room](admission-a-paused-client-passes-for-stopped.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [An answer that stood still lost its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
 - [An idle swarm refused a long prompt after 28 s of progress](admission-an-idle-swarm-refuses-a-long-prompt.md)
 - [Follow-ups took the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
+- [Chats with no limit were taken for short, however long the last ones had been](admission-long-chats-are-taken-for-short.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [The audit excused waits and refusals where room was not short](audit-a-shortage-was-taken-on-trust.md)
 - [The audit let a session fall back on a liar, or on the holder that was away](audit-any-holder-could-be-the-survivor.md)
+- [The audit's intruder sent adverts that no node could read](audit-the-intruder-s-adverts-were-malformed.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)
 - [A batch wrote its answers to a file that had lost its name](batch-answers-go-to-a-file-with-no-name.md)
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
@@ -94,6 +100,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A batch hung when its gateway's machine lost power](batch-hangs-on-a-lost-gateway.md)
 - [A large batch did not stop at a hole](batch-never-stops-at-a-hole.md)
 - [A batch never stopped if its gateway verified, and one of two holders was gone](batch-never-stops-without-a-witness.md)
+- [Two short outages of its gateway stopped a batch](batch-two-short-outages-count-as-one.md)
 - [A batch sent its key to a proxy that it should have passed by](batch-uses-a-proxy-that-it-should-not.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -108,6 +115,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C11. A hop could make its client save rows up to the end of the context](c11-rows-beyond-the-session.md)
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
+- [A signal left the terminal of `relay chat` with no echo](chat-a-signal-leaves-the-echo-off.md)
 - [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
 - [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
 - [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
@@ -120,6 +128,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [gpt-oss could begin its thoughts again past their budget](chat-thoughts-begin-again-past-their-budget.md)
 - [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
 - [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
 - [The gate let a listed scenario break twice as many promises as its record, in silence](ci-a-count-could-double-in-silence.md)
@@ -159,6 +168,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A key for a gateway on this machine went to a proxy, in the clear](clients-send-keys-to-a-proxy.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
 - [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
+- [A peer whose state folder had become read-only did not come back as itself](commands-a-read-only-state-folder-loses-the-identity.md)
+- [The default memory budget ignored a service's limit](commands-a-service-s-memory-limit-is-not-seen.md)
 - [`relay chat` cut what was pasted during an answer](commands-chat-cuts-a-paste.md)
 - [`relay chat` dropped typed lines, and one stray byte ended it](commands-chat-drops-typed-lines.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
@@ -186,17 +197,20 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A former founder who had joined another's swarm was given her old swarm's invitation](commands-old-key-for-another-s-swarm.md)
 - [A client of a public swarm failed if the node that it joined by went just after its greeting](commands-public-founder-goes-after-her-greeting.md)
 - [A power cut or a full disk emptied the files of remembered peers](commands-remembered-peers-are-lost.md)
+- [A holder of the first or the last block exceeded `--memory`](commands-the-ends-exceed-the-memory-budget.md)
 - [What a volunteer had given was 0 again after a restart](commands-totals-forgotten.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [A client that was short of CPU kept no copies behind thin links](copies-a-late-client-keeps-none.md)
 - [A standby that was refused as a hop lost its rows](copies-a-refused-standby-loses-its-rows.md)
 - [A repair passed over a copy that had filled since its last status](copies-a-repair-passes-over-a-filling-copy.md)
 - [A hop that only a few others held whole had no tap](copies-no-tap-where-three-hold-a-hop.md)
+- [The copy of half a hop was closed when the other half found no holder](copies-one-half-goes-with-the-other.md)
 - [Peers that had slowed down won the draw for copies](copies-slowed-peers-win-the-draw.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
 - [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
 - [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
 - [A question that was asked before unlocking landed in the address bar](dashboard-a-question-in-the-address-bar.md)
+- [The dashboard recorded a reload as a failure](dashboard-a-reload-is-called-a-failure.md)
 - [A question that the page showed was not sent to the model](dashboard-a-shown-question-is-not-sent.md)
 - [The page said that all was well while its gateway hung](dashboard-a-silent-gateway-looks-well.md)
 - [A key with a letter outside Latin-1 locked the page for good](dashboard-an-odd-key-locks-the-page.md)
@@ -233,6 +247,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A gateway that ran out of open files reset sound requests](gateway-a-burst-beyond-its-open-files-is-reset.md)
 - [A caller was refused for a batch that had just been killed](gateway-a-caller-is-refused-for-a-killed-batch.md)
 - [A short chat could not pass another key's large request](gateway-a-chat-counts-as-a-large-request.md)
 - [Behind nginx a cut or failed answer raised no error](gateway-a-cut-answer-is-whole-behind-nginx.md)
@@ -275,31 +290,43 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
+- [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)
 - [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
 - [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)
+- [An argument that only a condition names could not be written](grammar-a-conditional-argument-is-dropped.md)
+- [Llama's forced call had to be spelt as its template spells it](grammar-a-forced-bare-call-has-one-spelling.md)
 - [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
+- [A text in tags came back as the number infinity](grammar-a-text-in-tags-becomes-infinity.md)
+- [A unit became an exponent, and a multiple never ended](grammar-a-unit-becomes-an-exponent.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
 - [A call lost an argument that was written out of the schema's order](grammar-argument-order.md)
 - [A number with a bound lost its exponent](grammar-bounded-number-loses-its-exponent.md)
 - [Under `tool_choice: "none"`, a call came back as the answer's text](grammar-call-as-text-under-tool-choice-none.md)
 - [With tools, a turn could not end in its thoughts, and a call there was lost](grammar-call-in-unclosed-thoughts.md)
+- [MiniCPM5's CDATA came back as part of a string](grammar-cdata-comes-back-in-a-string.md)
+- [A `custom` tool's Lark grammar was not enforced](grammar-custom-tool-s-lark-not-enforced.md)
 - [A `date` could be one that no calendar has](grammar-date-that-no-calendar-has.md)
+- [Digits in tags became a number under zod's optional string, or an encoded `$ref`](grammar-digits-in-tags-become-a-number.md)
 - [An escape became another letter](grammar-escapes-become-other-letters.md)
 - [An exclusive minimum was let through](grammar-exclusive-bound-let-through.md)
 - [Under Llama 3, a JSON answer became an invented call](grammar-json-answer-becomes-a-bare-call.md)
 - [After a prefill, JSON began again](grammar-json-begins-again-after-a-prefill.md)
 - [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
 - [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
+- [A grammar made up the digits of a fraction](grammar-makes-up-a-fraction.md)
 - [An integer could not be `-0.0`](grammar-negative-zero.md)
 - [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
+- [OLMo 3's calls came back as text](grammar-olmo-s-call-comes-back-as-text.md)
 - [One keyword left a tool with no schema at all](grammar-one-keyword-drops-the-whole-schema.md)
 - [A call in Python's syntax came back as text](grammar-pythonic-call-comes-back-as-text.md)
 - [Markup that a model only quoted was read as markup](grammar-quoted-markup-is-obeyed.md)
 - [In tags, only the root's `properties` counted](grammar-tags-read-only-top-level-properties.md)
 - [In tags, a string was replaced if its parameter also allowed another type](grammar-tags-replace-a-string-of-a-union.md)
+- [The greatest floats, and letters that a class has twice, were forbidden](grammar-the-ends-of-floats-and-doubled-letters.md)
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
 - [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
 - [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
+- [An old invitation in `RELAY_JOIN` undid a new key](invite-an-old-invitation-undoes-a-new-key.md)
 - [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
@@ -333,7 +360,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [K105. Peers in shards of 50 never stopped moving](k105-small-shards-never-settle.md)
 - [A removed key worked for as long as its file kept changing](keys-a-removed-key-outlasts-a-busy-file.md)
+- [A keys file that was empty for a moment reset all usage](keys-a-slow-save-resets-usage.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
 - [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
 - [L1c. Peers of unequal sizes could miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
@@ -343,6 +372,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [A router in secure mode went on forwarding to the machine's old address](lan-a-secure-router-keeps-the-old-address.md)
+- [`--data` forgot what a peer was to do on its local network](lan-data-forgets-the-local-network-s-flags.md)
 - [By UPnP, a port was never forwarded again once the machine had a new address](lan-upnp-forwards-to-an-old-address.md)
 - [A long session whose repair passed one peer twice replayed for ever](limits-a-chain-s-own-hops-fill-a-peer.md)
 - [A limit that just filled the context was cut short, and called done](limits-a-limit-at-the-context-passes-for-none.md)
@@ -409,21 +440,29 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
 - [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
+- [A peer that woke was hidden from new clients for 40 s](net-a-failed-announcement-is-not-repeated.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
 - [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A founder who started before her network announced Docker's bridge for good](net-a-founder-announces-a-bridge.md)
 - [A founder on `[::]` announced a unique local address in place of her global one](net-a-founder-announces-a-unique-local-address.md)
 - [A founder left her switch for a tethered phone, and could still stay on Docker's bridge](net-a-founder-follows-the-default-route.md)
+- [A founder kept to her first network when a wider one came](net-a-founder-keeps-her-first-network.md)
+- [A founder moved into a tunnel, or stayed off IPv6](net-a-founder-takes-a-worse-address.md)
+- [A peer that joined from behind its founder's router announced only its address at home](net-a-housemate-announces-its-home-address.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
+- [A peer that had joined at `localhost` was lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A peer that joined at `localhost` told other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A false relay that never answered could keep a peer from dialing a node for good](net-a-stalling-relay-holds-a-dial.md)
 - [A stranger who made 64 MiB wait for a node had everybody's messages to it dropped](net-a-stranger-fills-a-node-s-queue.md)
+- [A member whose port was taken was lost to a friend behind a router](net-a-taken-port-hides-a-friend.md)
 - [Without gossip, a gateway lost a peer with a wrong clock after four minutes](net-a-wrong-clock-vouches-for-itself.md)
+- [`--listen [::]:4001` took no IPv4](net-all-of-ipv6-takes-no-ipv4.md)
 - [A peer whose new address comes before its route is found only after 15 s](net-an-address-before-its-route.md)
+- [An announced name was looked up only once](net-an-announced-name-is-looked-up-once.md)
 - [`--announce NAME:PORT` took the name's IPv6 address for a peer that listens on IPv4](net-announced-name-of-the-other-ip-version.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Two friends behind routers could be left without a link, and so lose each other with their founder](net-crossed-hole-punches.md)
@@ -447,8 +486,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
 - [A cut between peers was called `capacity` after a hedge across it](notices-a-hedge-across-a-cut-is-called-capacity.md)
+- [A dead holder's last answers took `no_holder` back](notices-a-hole-goes-unnamed-in-a-cut.md)
 - [In a very slow swarm, a migration was called a lack of capacity](notices-a-migration-passes-for-a-stall.md)
 - [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
+- [Ollama's own default options were refused](ollama-default-options-are-refused.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
@@ -479,32 +520,44 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9l. A verified session is told for a moment that well-held blocks lack a holder](p9l-a-lack-names-other-blocks.md)
 - [P9p. A bridge sends a hop all its rows again, over the client's uplink](p9p-a-bridge-sends-all-rows-again.md)
 - [A peer's downlink let a whole herd in](peer-a-downlink-lets-a-whole-herd-in.md)
+- [A client's huge window overflowed a peer's sum](peer-a-huge-window-overflows.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
+- [A peer moved away from under an answer that only it could cache](placement-a-move-ends-a-long-answer.md)
 - [A peer that had shrunk on a full disk never grew back](placement-a-peer-shrinks-for-good.md)
 - [Peers left a block with one holder while they were the third of others](placement-a-third-holder-before-a-second.md)
+- [A sole holder that came back with more memory served nothing until it had fetched more](placement-more-memory-keeps-a-hole-open.md)
+- [Answers that waited for a second holder kept the spare peers from becoming it](placement-waiting-answers-hold-their-spare-peer.md)
 - [Without gossip, a block could keep one holder for minutes](placement-without-gossip-a-block-keeps-one-holder.md)
 - [Without gossip, idle nodes missed a crash for four minutes](placement-without-gossip-a-crash-is-missed.md)
+- [A begun JSON string lost its last space](prompts-a-begun-string-loses-its-space.md)
+- [A float that a template joined with `~` had no exponent](prompts-a-joined-float-has-no-exponent.md)
 - [An earlier answer that mentioned `</think>` lost all text before it](prompts-a-mentioned-tag-cut-an-answer.md)
 - [gpt-oss was shown what it had told the user as its private thoughts](prompts-a-preamble-became-thoughts.md)
 - [A prefill was not put through the chat template](prompts-a-prefill-skipped-the-template.md)
+- [A prefill that only mentioned `<tool_call>` was refused](prompts-a-prefill-that-mentions-a-call-is-refused.md)
 - [A file forged turns once the model had quoted it](prompts-a-quoted-file-forges-turns.md)
 - [A file that an agent read could forge turns of the chat](prompts-a-result-could-forge-turns.md)
+- [A file that an agent attached to a question could forge turns](prompts-an-attached-file-forges-turns.md)
 - [A template that was saved on Windows put carriage returns into every prompt](prompts-carriage-returns-from-a-template.md)
 - [A template's expressions gave other text than in Python](prompts-expressions-differed-from-pythons.md)
 - [gpt-oss was shown a result under another tool's name](prompts-harmony-misnamed-a-result.md)
+- [Kimi K2.5 was shown its tools as JSON](prompts-kimi-gets-tools-as-json.md)
 - [A tool's result was shown as another call's](prompts-results-reached-the-wrong-call.md)
 - [Templates refused agents' ordinary histories and tools](prompts-templates-refused-ordinary-histories.md)
 - [A chat without tools took a template's branch for tools](prompts-tools-were-not-none-without-tools.md)
+- [A proxy saw requests to this machine's other names](proxy-sees-requests-to-this-machine-s-other-names.md)
 - [The Python client returned a chat that its KV cache had cut](python-a-cut-chat-passes-for-whole.md)
 - [`score_endings` scored only the last token after an empty prompt](python-endings-after-no-token.md)
 - [The Python client dropped a chat's tool calls](python-generate-drops-calls.md)
 - [The Python client sent one model's token ids to another](python-ids-go-to-another-model.md)
 - [The Python client did not warn of blocks that became unverified after 45 s](python-late-unverified-blocks.md)
+- [The Python client refused NumPy's numbers as options](python-numpy-s-numbers-are-refused.md)
 - [The Python client joined a model's thoughts to its answer](python-thoughts-in-an-answer.md)
+- [A paused gateway hung the responses of another that shared its folder](responses-a-paused-gateway-hangs-another.md)
 - [A follow-up in a calm swarm could reuse no KV cache](reuse-a-follow-up-leaves-its-cache.md)
 - [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
 - [S1b. Invented holders could still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
@@ -541,6 +594,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stopped terminal stopped a peer, and a second signal did not end it](serve-a-stopped-terminal.md)
 - [`--data` kept the address that an announced name once had](serve-keeps-a-name-s-old-address.md)
 - [The service file hid GPUs, and its state was not where the manual implied](service-hides-the-gpu.md)
+- [Installing the service again emptied its settings](service-installing-again-empties-its-settings.md)
 - [A SOCKS5 proxy with an empty password could not be used](socks-an-empty-password-is-refused.md)
 - [`relay status` had no name or totals for a peer 400 ms away](status-has-no-name-for-a-far-peer.md)
 - [A damaged stored response was served, and answered from](store-a-damaged-response-is-served.md)
@@ -559,10 +613,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
 - [Keys locked each other out for good, on an idle swarm](turns-keys-lock-each-other-out.md)
 - [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
+- [On a busy machine, a replay beside steps went at a tenth of the link's speed](uplink-late-timers-throttle-a-replay.md)
+- [A client forgets the known answers, and so cannot tell a faulty newcomer from the honest holder](verifying-a-client-forgets-the-known-answers.md)
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
+- [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
+- [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
+- [Just after a crash, a full swarm refuses a request for want of a second holder](verifying-a-full-swarm-is-said-to-lack-a-holder.md)
 - [A liar wins a dispute by outlasting the other holder](verifying-a-liar-outlasts-its-dispute.md)
+- [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
 - [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
 - [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
@@ -570,10 +630,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Restarting one of two holders stalls a long answer until it fails](verifying-a-restart-stalls-a-long-answer.md)
 - [Without gossip, a block whose second holder is in another shard goes unverified](verifying-a-second-holder-in-another-shard.md)
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
+- [After the client's own cut, a holder that is reached sooner goes unchecked](verifying-a-slow-heal-leaves-a-newcomer-unchecked.md)
+- [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
+- [With several small holders, verified answers starved after a large one's loss](verifying-both-chains-on-small-holders.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
 - [On thin uplinks, long verified prompts restart each other's chains](verifying-long-prompts-restart-each-other.md)
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
@@ -593,11 +656,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A new commit on the Hub shut the founder out of its swarm](weights-a-commit-on-the-hub-shuts-the-founder-out.md)
 - [A deleted model file passed for a lasting copy](weights-a-deleted-file-passes-for-a-copy.md)
 - [A sole holder exited when a move could not write its new blocks](weights-a-failed-move-stops-a-sole-holder.md)
+- [A founder who started before her model's disk was mounted never read the file](weights-a-file-that-comes-late-is-never-read.md)
 - [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
 - [A holder with `--model FILE` kept no weights in its `--data`](weights-a-holder-keeps-none-of-its-file.md)
 - [A paused peer held up, for ever, those that shared its weights](weights-a-paused-sharer-holds-up-a-fetch.md)
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
+- [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
+- [A peer that ran from a model file only wrote its copies](weights-copies-of-a-file-are-only-written.md)
 - [A power cut soon after a fetch destroyed the swarm's last copy of some weights](weights-fetched-but-never-synced.md)
 - [No weights passed through a founder whose server gave under 105 kB/s](weights-never-pass-a-slow-server.md)
 - [A peer with `--model URL` could not restart while that server was down](weights-no-restart-while-the-server-is-down.md)

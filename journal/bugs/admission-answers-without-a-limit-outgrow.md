@@ -8,7 +8,8 @@ An independent test of swarms at their defaults saw waits of 27 and 43 s with th
 **Cause.** Such a session asks room for 1,024 positions beyond its length, or for as many as it has generated (`Progress::likely_length` in
 `protocol/src/client/progress.rs`). It may come to the whole cache. So does one whose limit is as large as the cache.
 
-**Tried.** Named limits are now [reserved](p4-growth-starves.md). For the rest no rule of admission will do. If two are let in, and neither is
+**Tried.** Named limits are now [reserved](p4-growth-starves.md), and so is [the usual length](admission-long-chats-are-taken-for-short.md) of a client's answers.
+That does nothing for its first ones, or for those that take over an eighth of a cache, as in both worlds above. For those no rule of admission will do. If two are let in, and neither is
 cut short, they may need twice the cache, and one of them must wait. Letting in only one would make the gateway serve one chat at a time. Ending each at
 a fair share would make its answer depend on the load. Taking turns costs a replay of the whole context at each turn, which passes 10 s as that grows.
 
@@ -20,4 +21,4 @@ takes 31 s. With only two answers, the usual cache of 65,536 and all inputs save
 
 **Cost.** None.
 
-**Known issue.** Several long answers that name no `max_tokens` can together outgrow a peer's KV cache. The newest then waits, told `capacity`, until an older one ends.
+**Known issue.** Several long answers that name no `max_tokens` can together outgrow a peer's KV cache, if they are longer than their client's recent ones, or than an eighth of that cache. One then waits, told `capacity`, until another ends.

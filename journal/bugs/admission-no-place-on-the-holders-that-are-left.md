@@ -8,11 +8,11 @@
 
 **Cause.** Each holder keeps the same share free, and judges the others' sessions by its own. None of them then has room for one that is far longer. Nor is a place kept for a verified session's second chain
 on holders with under an eighth of the second largest's KV cache, or from the sessions with one chain that use them.
-And that count assumes the best pairing, while a session may put both its chains on small holders.
+That count now [allows for any pairing](verifying-both-chains-on-small-holders.md), but an empty holder still takes any session that fits, and 1 of 80 runs with several small holders had a long wait.
 
 **Tried.** No fix was built. If adverts named their longest session, each holder here would have to keep 63% free for as long as that one runs, where it keeps 20%, and any holder could claim one.
 Left to try: have short sessions move, to join the room that is free.
 
 **Test.** `an_answer_that_is_far_longer_than_the_others_finds_a_place_after_a_loss` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
 
-**Known issue.** After a loss in a full swarm, an answer that is far longer than the others can wait until some have ended. So can verified answers, where one of the two holders that are left has under an eighth of the other's KV cache, or where a block has two large holders and several small ones.
+**Known issue.** After a loss in a full swarm, an answer that is far longer than the others can wait until some have ended. So can verified answers, where one of the two holders that are left has under an eighth of the other's KV cache, or rarely where a block has two large holders and several small ones.

@@ -2,7 +2,7 @@
 
 **Status:** open (waits)
 
-**How it showed.** In the gate's `agents`, about once a run of 300 sessions. Most such waits take 10 to 16 s.
+**How it showed.** In the gate's `agents`, about once a run of 300 sessions. Most such waits take 10 to 16 s. Seed 9911 had three, of 13 to 14 s, all on one successor. They were not traced.
 
 **Cause.** A row of 8 kB takes 0.22 ms on that world's best uplinks, and 1.9 ms on its others. So in 10 s no more than 46,000 positions cross fibre, and 5,300 cable. Twelve blocks compute about 39,000 in that time.
 Its contexts have 32,000 to 60,000. A loss is therefore survived in time only if the copy had mostly been made before it, and making one takes just as long.

@@ -8,7 +8,8 @@
 
 **Cause.** 9d86995d did not note whose the key was. With the key gone, her folder is like that of a member who once founded another swarm.
 
-**Tried.** Taking both for founders, which put that member out of his swarm.
+**Tried.** Taking both for founders, which put that member out of his swarm. The two folders were compared again for a sign: both have the note of a key's model, no key, and a last run
+by another machine's invitation. Neither the invitation nor any member says who made the key.
 
 **Test.** `a_founder_who_ran_with_a_friend_s_invitation_is_still_the_founder_after_an_upgrade` in `tests/test_comebacks.py`, which is expected to fail.
 

@@ -25,4 +25,4 @@ A founder that any member can take off the network is worse than one that must b
 **Cost.** None.
 
 **Known issue.** If the founder of a public swarm has forwarded its port by hand, and its router's outside address changes, its blocks cannot be reached until it is restarted.
-Other peers, the founders of private swarms, and those whose router speaks UPnP or NAT-PMP follow such a change by themselves.
+Other peers, the founders of private swarms, those who give `--announce` a dynamic DNS name, and those whose router speaks UPnP or NAT-PMP follow such a change by themselves.

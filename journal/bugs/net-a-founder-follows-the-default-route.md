@@ -12,4 +12,4 @@
 
 **Test.** `a_founder_on_a_switch_stays_there_when_she_tethers_a_phone` in `tests/test_comebacks.py`, and the story before it.
 
-**Cost.** A bridge with an unusual name, or a VPN, [passes for her network](net-a-founder-keeps-her-first-network.md).
+**Cost.** A bridge with an unusual name [passes for her network](net-a-bridge-with-an-unusual-name.md).

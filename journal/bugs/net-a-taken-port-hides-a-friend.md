@@ -1,17 +1,15 @@
-# A member whose port was taken is lost to a friend who was away
+# A member whose port was taken was lost to a friend behind a router
 
-**Status:** open (other)
+**Status:** fixed
 
 **Found by** the trials of [seats](commands-members-come-back-as-strangers.md).
 
-**How it showed.** A member came back on another port while the founder was off. A friend behind a router, who came back later, never found him.
+**How it showed.** A member came back on another port while the founder was off. A friend behind a router never found him, whether that friend had been away or not.
 
-**Cause.** The friend remembers only the old port, and cannot be dialed himself.
+**Cause.** The friend remembered only the old port, and cannot be dialed himself.
 
-**Tried.** Only thought through. While the port stays taken, neither knows a way to the other. A peer could listen on its old port once that is free, or fall back on a port that follows from its identity, which friends would try too.
+**Fix.** A peer whose port is taken takes a spare one that follows from it, below those that systems hand out. Nodes that rejoin try that too, and so do relayed peers that find no relay.
 
-**Test.** `a_friend_whose_port_was_taken_is_found_without_the_founder` in `tests/test_routers.py`, which is expected to fail.
+**Test.** `a_friend_whose_port_was_taken_is_found_without_the_founder` and `a_relayed_peer_finds_its_only_relay_again_on_another_port` in `tests/test_routers.py`.
 
-**Cost.** None.
-
-**Known issue.** A member whose last port another program has taken is lost to a friend who was away, until the founder is back.
+**Cost.** Up to eight more dials when a node rejoins. If the spare port is taken too, the peer takes any, as before.

@@ -1,13 +1,15 @@
-# A hole that a cut makes is not always called `no_holder` in time
+# A dead holder's last answers took `no_holder` back
 
-**Status:** open (notices)
+**Status:** fixed
 
-**How it showed.** The fuzzer: seed 611867, in which the holders of a chain are cut off.
+**Found by** the fuzzer, as seed 611867, in one draw of ten.
 
-**Cause.** Not traced.
+**How it showed.** A chain's holders were cut off, and the user was told `no_holder`. They froze behind the cut. A second after the heal the notice became `repairing`, although no holder was back.
 
-**Tried.** No fix yet.
+**Cause.** The heal delivered the answers that they had given before they froze. Any answer made its peer a witness for its blocks, so the hole had no gap left, and a client that could not get a proof gave it up.
 
-**Test.** `a_hole_that_a_cut_makes_is_named_within_five_seconds` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail. It tries many draws of that world, of which one in ten shows it.
+**Fix.** A hole that has been told stays until each of its blocks has a holder that has answered a question of the last 2.5 s, or has gone on answering after its first burst (`Presences::have_returned`).
 
-**Known issue.** In 1 of 4,500 simulated storms, a session had no holder in reach for 5 s, and was not told `no_holder`.
+**Test.** `a_hole_that_a_cut_makes_is_named_within_five_seconds` in `crates/lab/tests/simulation/notices.rs`, on 150 draws of that world.
+
+**Cost.** Where a live holder's first answers are old ones, `no_holder` can stay for one more round trip.

@@ -15,7 +15,8 @@ A session that lacks a holder was also made to tell the remaining holders that i
 failed again: a newcomer that had been let in between two spells of the lack had its first token before the session. On 400 fresh seeds with `--liars` nothing changed. It was not kept, because a
 holder cannot tell a verified newcomer from an ordinary one. One verified session would have all ordinary requests refused for as long as it lacks a holder, which refusing them does not give it.
 
-Left to try: a new message that keeps only verified newcomers out. Refusing a prompt that has been told of the lack for 10 s would not do, since in 2113243 and 2202956 a session that had had tokens was passed.
+A message that keeps only verified newcomers out has the same fault, now that all of a public swarm's requests are verified by default.
+Refusing a prompt that has been told of the lack for 10 s would not do, since in 2113243 and 2202956 a session that had had tokens was passed.
 
 **Test.** `no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
 The seeds above have since been redrawn. In its world a liar turns honest between two of the session's retests, and a newcomer passes on each of 40 seeds.

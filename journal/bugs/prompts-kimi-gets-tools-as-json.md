@@ -1,20 +1,17 @@
-# Kimi K2.5 is shown its tools as JSON
+# Kimi K2.5 was shown its tools as JSON
 
-**Status:** open (answers)
+**Status:** fixed
 
 **Found by** a review of the documented limits.
 
-**How it showed.** It has not been run. Other engines give this model's template its tools as TypeScript, in the variable `tools_ts_str`. Without that, the template lists them as JSON.
+**How it showed.** Other engines give this model's template its tools as TypeScript, in the variable `tools_ts_str`. Without that, the template lists them as JSON.
 
 **Cause.** The TypeScript is made by Python code beside the checkpoint, which also sorts the tools' keys. We run no such code.
 
-**Tried.** No fix. That code and the template could not be fetched from the Hub, so a port could not be held to them. The JSON has every fact about a tool.
+**Fix.** `chat/typescript.rs` writes it, for any template that names that variable. It was held to Moonshot's encoder, as PaddleFormers ships it, on drawn schemas. Where that encoder gives up, so do we, and the template gets sorted JSON. We also give up at a reference to `$defs` that are not at the top. The model itself has not been run.
 
-The same review named vocabularies that had never been checked. Qwen3.5's own, of 248,044 tokens, now has been: `scripts/check-tokenizers.py` finds the ids of tiktoken.
-Those of GLM, Kimi and MiniMax could not be fetched, and GLM-5's template is unchecked too.
+The same review named vocabularies that had never been checked. Qwen3.5's own, of 248,044 tokens, now has been: `scripts/check-tokenizers.py` finds the ids of tiktoken. Those of GLM, Kimi and MiniMax could not be fetched.
 
-**Test.** `test_kimi_is_given_its_tools_as_typescript` in `tests/test_prompts.py`, expected to fail.
+**Test.** `test_kimi_is_given_its_tools_as_typescript` and the next test in `tests/test_prompts.py`.
 
-**Cost.** None.
-
-**Known issue.** Kimi K2.5 is shown its tools as JSON, where its own code writes TypeScript, so it may choose its calls less well.
+**Cost.** As with Moonshot's code, the model is not shown keywords such as `format`. They are still enforced.

@@ -1,17 +1,16 @@
-# A proxy sees requests to this machine's other names
+# A proxy saw requests to this machine's other names
 
-**Status:** open (other)
+**Status:** fixed
 
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A batch for the machine's full name or its own network address went through `all_proxy`. So did a `--model` URL with its bare name.
 
-**Cause.** Only loopback and `localhost` are known as this machine, and in a batch its host name.
+**Cause.** Only loopback and `localhost` were known as this machine, and in a batch its host name.
 
-**Tried.** Nothing yet. To know the other names, one would have to look up those that are meant for the proxy alone.
+**Fix.** The commands and the Python client call directly any address of the machine, and any name that leads only to such addresses.
+A name is looked up only if it begins with the host name or is in the hosts file. To look up all would show a name server those that are meant for the proxy alone.
 
-**Test.** `test_no_proxy_sees_a_request_to_this_machine_s_own_name[box.home.test]` in `tests/test_batch_faults.py`, which is expected to fail.
+**Test.** `test_only_requests_to_other_machines_go_through_the_proxy` in `tests/test_own_names.py`.
 
-**Cost.** None.
-
-**Known issue.** A proxy sees a request, and its key, that names this machine by its full name or its network address, and a `--model` URL that has its host name. Use `localhost`, or put the name in `no_proxy`.
+**Cost.** An alias that only a name server knows counts as another machine.

@@ -13,3 +13,6 @@
 **Test.** `an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back` in `crates/protocol/tests/strangers/survivors.rs`.
 
 **Cost.** Such an answer waits while the second holder is away. If that has left, and has not said within 8 s of the stall that it returns, the answer ends with an error.
+
+**The first test's judge asks too much.** It also wants a new request served while that answer runs, and gets `busy`, as it does with no restart. The answer claims 3,399 of the 4,096 positions on both holders of each block,
+and each of two holders [keeps half for repairs](../../docs/LIMITS.md). So that refusal is the promised one. The answer itself waits 3.8 s.

@@ -16,7 +16,7 @@ the smaller kept too little to hold both chains.
 
 **Attacked.** Independently. At first one answer that fitted no smaller holder counted against all later ones, and so closed the swarm. It no longer counts, as
 `a_verified_answer_that_fits_no_small_holder_takes_no_place_from_short_ones` in `server/admission.rs` shows. No answer starved in 13 swarms of two or three holders, but one did in 5 of 9
-with several small holders. [That is open](admission-no-place-on-the-holders-that-are-left.md).
+with several small holders. That was [another bug](verifying-both-chains-on-small-holders.md).
 
 **Test.** `verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one` in `crates/lab/tests/simulation/public_repairs.rs`, and those in `server/second_chain.rs`.
 

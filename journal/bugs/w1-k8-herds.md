@@ -63,6 +63,10 @@ The full `chats` had two long waits on seed 9401, of 11.5 and 11.7 s, in 10,233 
 In the first both were full and cold, and the planner's figure for computing them rose from 0.6 to 6 s once their peers had answered. That swarm is overloaded with replays: 59% of its follow-ups had no cached tokens,
 and a tenth of the breaks of sessions of over 1,000 positions found a copy still filling. `herd` on seed 7101 and `long-prompts` on 7101 and 7102 had no wait of over 8 s.
 
+On seed 1 at c8d6efc5 it broke three promises: a wait of 11.7 s, a first token after 32.9 s, and 6 refusals of 4,152 sessions, where 4 are allowed. The last two befell follow-ups of 1,100 to 2,400 tokens.
+From 600 to 700 s, peers refused about 121,000 of 151,000 standbys, nearly all as full. The session that waited had so [lost its last copy](copies-one-half-goes-with-the-other.md). Its repair then went to a peer that had become ten times
+slower 11 s before, and stayed there at 170 rows a second, with 2,101 to compute. Why no plan left that peer was not found.
+
 **Test.** `a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.

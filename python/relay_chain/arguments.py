@@ -91,3 +91,10 @@ def from_either_end(index: int, count: int, name: str, noun: str) -> int:
 def plain(value: Any) -> Any:
     """NumPy's and PyTorch's arrays and numbers as Python's own."""
     return value.tolist() if hasattr(value, "tolist") else value
+
+
+def for_json(value: Any) -> Any:
+    """The same for a value that `json` cannot write."""
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"an option cannot be of the type {type(value).__name__}")
+    return plain(value)

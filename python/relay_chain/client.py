@@ -24,6 +24,7 @@ from .arguments import (
     PROMPT_OPTIONS,
     Options,
     RelayError,
+    for_json,
     from_either_end,
     integers,
     ordered,
@@ -223,7 +224,7 @@ class Client:
         headers = {"Content-Type": "application/json"}
         if self.api_key:
             headers["Authorization"] = f"Bearer {self.api_key}"
-        request = urllib.request.Request(self.url + path, json.dumps(body).encode() if body else None, headers)
+        request = urllib.request.Request(self.url + path, json.dumps(body, default=for_json).encode() if body else None, headers)
         try:
             with opener_for(self.url).open(request) as response:
                 refuse_ignored(response.headers.get("Ignored-Fields", ""))

@@ -69,8 +69,15 @@ pub fn update(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
         #[cfg(unix)]
         let _ = fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600));
     }
-    fs::File::options().append(true).open(path)?.sync_all()?;
-    folder::sync_parent(path)
+    match fs::File::options().append(true).open(path) {
+        Err(error) if is_read_only(&error) => Ok(()),
+        file => file?.sync_all().and_then(|()| folder::sync_parent(path)),
+    }
+}
+
+/// Whether a write was refused as by a place that can only be read.
+pub fn is_read_only(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied)
 }
 
 /// Saves a copy of a file that is about to be replaced, for its owner alone. If the name `copy` is taken, it gets a

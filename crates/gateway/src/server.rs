@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::socket::{Seen, Socket};
@@ -24,6 +25,9 @@ const MOST_HEAD_BYTES: usize = 16 << 10;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// After an error in accepting, which is mostly a lack of file descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
+/// While files are lacking, a connection has so long to show its key, and newer ones wait in the listener's backlog. A burst is
+/// accepted faster than it is read, so its callers would otherwise all pass for strangers.
+const TIME_TO_SHOW_A_KEY: Duration = Duration::from_secs(1);
 
 /// Comes with each request of a connection.
 #[derive(Clone, Default)]
@@ -40,7 +44,7 @@ impl Standing {
 struct Connections {
     all: JoinSet<()>,
     /// Oldest first. Some have been trusted since, or have ended.
-    strangers: VecDeque<(Standing, AbortHandle)>,
+    strangers: VecDeque<(Standing, AbortHandle, Instant)>,
 }
 
 /// Answers until `stopping`, and then until the answers under way are sent. At `most_connections`, the oldest stranger's
@@ -55,15 +59,15 @@ pub async fn serve(
     while let Some(accepted) = stopping.run_until_cancelled(listener.accept()).await {
         connections.forget_ended();
         let Ok((stream, _)) = accepted else {
-            connections.close_a_stranger().await;
+            connections.close_a_stranger(TIME_TO_SHOW_A_KEY).await;
             tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
             continue;
         };
-        if connections.all.len() < most_connections || connections.close_a_stranger().await {
+        if connections.all.len() < most_connections || connections.close_a_stranger(Duration::ZERO).await {
             let standing = Standing::default();
             let task =
                 connections.all.spawn(answer(stream, router.clone(), standing.clone(), stopping.clone()));
-            connections.strangers.push_back((standing, task));
+            connections.strangers.push_back((standing, task, Instant::now()));
         }
     }
     drop(listener);
@@ -74,13 +78,15 @@ impl Connections {
     fn forget_ended(&mut self) {
         while self.all.try_join_next().is_some() {}
         if self.strangers.len() > 2 * self.all.len() {
-            self.strangers.retain(|(_, task)| !task.is_finished());
+            self.strangers.retain(|(_, task, _)| !task.is_finished());
         }
     }
 
-    /// False if there is none.
-    async fn close_a_stranger(&mut self) -> bool {
-        while let Some((Standing(is_trusted), task)) = self.strangers.pop_front() {
+    /// False if there is none of that age.
+    async fn close_a_stranger(&mut self, least_age: Duration) -> bool {
+        while let Some((Standing(is_trusted), task, _)) =
+            self.strangers.pop_front_if(|(.., accepted)| accepted.elapsed() >= least_age)
+        {
             if !is_trusted.load(Ordering::Relaxed) && !task.is_finished() {
                 task.abort();
                 self.all.join_next().await;

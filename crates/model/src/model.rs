@@ -31,9 +31,10 @@ pub struct Model {
     info: ModelInfo,
     kernels: Kernels,
     pub(crate) origin: Origin,
-    /// Each is loaded when it is first needed, so a peer in the middle of the chain has neither.
+    /// Each is loaded when it is first needed, so a peer in the middle of the chain has none, and no peer has the tokenizer.
     embedding: OnceLock<Embedding>,
-    ends: OnceLock<Box<(Head, Text, ModelInfo)>>,
+    head: OnceLock<Box<Head>>,
+    text: OnceLock<Box<(Text, ModelInfo)>>,
     pub(crate) offload: OnceLock<Offload>,
 }
 
@@ -79,8 +80,8 @@ impl Model {
     }
 
     fn new(info: ModelInfo, origin: Origin) -> Model {
-        let (embedding, ends, offload) = Default::default();
-        Model { info, kernels: Kernels::best(), origin, embedding, ends, offload }
+        let (embedding, head, text, offload) = Default::default();
+        Model { info, kernels: Kernels::best(), origin, embedding, head, text, offload }
     }
 
     /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
@@ -96,7 +97,7 @@ impl Model {
     /// The model's identity and outer shape. The end tokens that only its tokenizer names are among them once the
     /// [ends are loaded](Self::load_ends), as they are before any session.
     pub fn info(&self) -> &ModelInfo {
-        self.ends.get().map_or(&self.info, |ends| &ends.2)
+        self.text.get().map_or(&self.info, |text| &text.1)
     }
 
     /// Its files, unless its weights come from a seed.
@@ -107,30 +108,42 @@ impl Model {
         }
     }
 
-    /// Loads the head and the tokenizer, as loading the last block also does. Otherwise the first method to
+    /// Loads the head and the tokenizer. Otherwise the first method to
     /// need them loads them, and panics if it cannot.
     pub fn load_ends(&self) -> Result<(), ModelError> {
-        let (Some(config), None) = (self.config(), self.ends.get()) else { return Ok(()) };
-        let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
-        let (head, text) = match self.checkpoint() {
-            None => (Head::load(config, self.kernels, &Seeded::ends(config), tied), Text::default()),
+        let (Some(config), None) = (self.config(), self.text.get()) else { return Ok(()) };
+        self.load_head(config)?;
+        let text = match self.checkpoint() {
+            None => Text::default(),
             Some(checkpoint) => {
-                let build = |weights: &PartWeights<'_>| {
-                    (Head::load(config, self.kernels, weights, tied), weights.rest())
-                };
-                let (head, text) = PartWeights::load(checkpoint, Part::Ends, build)?;
+                let text = PartWeights::load(checkpoint, Part::Ends, PartWeights::rest)?;
                 let text = TextSettings::from_bytes(&text).map_err(Into::into);
                 let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
-                let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
-                if let Some(offload) = self.offload.get() {
-                    offload.load_head(checkpoint, head.norm_weights())?;
-                }
-                (head, text)
+                text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?
             }
         };
         let info = ModelInfo { end_tokens: text.end_tokens(&self.info.end_tokens), ..self.info.clone() };
-        let _ = self.ends.set(Box::new((head, text, info)));
+        let _ = self.text.set(Box::new((text, info)));
         Ok(())
+    }
+
+    fn load_head(&self, config: &Config) -> Result<&Head, ModelError> {
+        if let Some(head) = self.head.get() {
+            return Ok(head);
+        }
+        let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
+        let head = match self.checkpoint() {
+            None => Head::load(config, self.kernels, &Seeded::ends(config), tied),
+            Some(checkpoint) => {
+                let build = |weights: &PartWeights<'_>| Head::load(config, self.kernels, weights, tied);
+                let head = PartWeights::load(checkpoint, Part::Ends, build)?;
+                if let Some(offload) = self.offload.get() {
+                    offload.load_head(checkpoint, head.norm_weights())?;
+                }
+                head
+            }
+        };
+        Ok(self.head.get_or_init(|| Box::new(head)))
     }
 
     fn load_embedding(&self, config: &Config) -> Result<&Embedding, ModelError> {
@@ -173,8 +186,8 @@ impl Model {
         if let (0, Some(config)) = (index, self.config()) {
             self.load_embedding(config)?;
         }
-        if index + 1 == self.info.blocks {
-            self.load_ends()?;
+        if let Some(config) = self.config().filter(|_| index + 1 == self.info.blocks) {
+            self.load_head(config)?;
         }
         Ok(())
     }
@@ -347,17 +360,14 @@ impl Model {
 
     /// `None` for `hashed`.
     fn head(&self) -> Option<&Head> {
-        self.ends().map(|(head, ..)| head)
+        self.config()
+            .map(|config| self.load_head(config).expect("`load_ends` comes first, where it may fail"))
     }
 
     pub(crate) fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
-        self.ends().map_or(&BYTES, |(_, text, _)| text)
-    }
-
-    fn ends(&self) -> Option<&(Head, Text, ModelInfo)> {
         self.load_ends().expect("`load_ends` comes first, where it may fail");
-        self.ends.get().map(Box::as_ref)
+        self.text.get().map_or(&BYTES, |text| &text.0)
     }
 }
 

@@ -66,7 +66,11 @@ impl Sampler {
             (None, Some(token)) => (token, false),
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
-                let allowed = grammar.allowed(model.info().vocabulary)?;
+                let mut allowed = grammar.allowed(model.info().vocabulary)?;
+                self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));
+                let adjusted = sampling.adjust(&logits, position, history);
+                let wanted = || sampling.draw(&adjusted, position);
+                grammar.keep_fraction(model, &mut allowed, &adjusted, wanted)?;
                 let mut masked = logits.clone();
                 mask(&mut masked, &allowed);
                 let due = due.filter(|&due| allowed[due as usize]);
@@ -74,9 +78,6 @@ impl Sampler {
                 if !allowed[token as usize] {
                     return Err(grammar.stuck("no token is allowed").into());
                 }
-                let (adjusted, wanted) = (sampling.adjust(&logits, position, history), || {
-                    sampling.pick(&logits, position, history)
-                });
                 grammar.check_mantissa(model, &allowed, token, &adjusted, wanted)?;
                 (token, grammar.advance(token)?)
             }

@@ -9,6 +9,7 @@ use libp2p::{Multiaddr, PeerId};
 use relay_protocol::{Address, Contact, NodeId, SourceIp};
 
 use crate::NetError;
+use crate::reach::{Scope, is_private_ip, scope};
 
 /// What a node prints so that others can join it: `/ip4/HOST/tcp/PORT/p2p/ID`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +20,17 @@ impl JoinAddress {
     pub fn new(id: NodeId, socket: SocketAddr) -> JoinAddress {
         JoinAddress(Contact { id, address: Address(socket.to_string().into()) })
     }
+
+    /// Where the node is if it has come back and found its port taken.
+    pub fn on_spare_port(&self) -> Option<JoinAddress> {
+        Some(JoinAddress::new(self.0.id, spare_socket(self.0.address.0.parse().ok()?)?))
+    }
+}
+
+/// Where a peer goes if its `usual` port is taken, so that friends whom it cannot dial can find it. One on loopback has none such.
+/// Systems hand out no ports of this range by themselves.
+pub fn spare_socket(usual: SocketAddr) -> Option<SocketAddr> {
+    (!usual.ip().is_loopback()).then(|| (usual.ip(), 10_000 + usual.port().wrapping_add(1) % 10_000).into())
 }
 
 impl FromStr for JoinAddress {
@@ -74,8 +86,21 @@ pub(crate) fn through(relay: &Contact) -> Address {
 
 /// The relay that a relayed peer at `address` is reached through.
 pub fn circuit_relay(address: &Address) -> Option<JoinAddress> {
-    let (name, socket) = address.0.split_once('@')?;
+    let (name, socket) = address.0.split('+').next()?.split_once('@')?;
     Some(JoinAddress::new(node_id(&name.parse().ok()?)?, socket.parse().ok()?))
+}
+
+/// The address of a relayed peer that its own machine or network can also dial, at `home`: `ID@HOST:PORT+HOST:PORT`.
+pub(crate) fn with_home(relayed: &Address, home: SocketAddr) -> Address {
+    Address(format!("{}+{home}", relayed.0).into())
+}
+
+/// Where a relayed peer at `address` can be dialed from its own machine or network, if it has said.
+pub fn home_of(address: &Address) -> Option<SocketAddr> {
+    let home: SocketAddr = address.0.split_once('+')?.1.parse().ok()?;
+    let is_at_home =
+        scope(home.ip()) == Scope::Network && is_private_ip(home.ip()) || home.ip().is_loopback();
+    (is_at_home && home.ip() == home.ip().to_canonical()).then_some(home)
 }
 
 /// Where the relayed peers of `relay` listen, and are dialed.

@@ -4,14 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::select_ok;
+use futures::{FutureExt, StreamExt};
 use libp2p::swarm::dial_opts::DialOpts;
 use libp2p::swarm::{DialError, NetworkBehaviour, SwarmEvent};
 use libp2p::{Multiaddr, Stream, StreamProtocol, Swarm};
 use relay_protocol::{Contact, NodeId};
 
 use crate::about::ABOUT_PROTOCOL;
-use crate::address::{circuit, circuit_relay, dialable, node_id, peer_id};
+use crate::address::{circuit, circuit_relay, dialable, home_of, multiaddr, node_id, peer_id};
 use crate::settings::DIAL_TIMEOUT;
 use crate::transport::{self, CALLS_BUDGET, CircuitParts};
 use crate::wire::{Opened, Opener};
@@ -68,10 +69,15 @@ impl Call {
         let Some(JoinAddress(relay)) = circuit_relay(&to.address) else {
             return Call::dial(dial_of(to.id, dialable(&to.address)), protocol, key, edge).await;
         };
-        let mut swarm = Call::swarm(protocol, key, edge, DIAL_TIMEOUT);
-        // The relay is dialed first, as a node does, so that each of the two dials has its own time.
-        connect(&mut swarm, dial_of(relay.id, dialable(&relay.address))).await?;
-        Call::dial_from(swarm, dial_of(to.id, Some(circuit(&relay)))).await
+        let mut swarm = Call::swarm(protocol.clone(), key, edge.clone(), DIAL_TIMEOUT);
+        let relayed = async {
+            // The relay is dialed first, as a node does, so that each of the two dials has its own time.
+            connect(&mut swarm, dial_of(relay.id, dialable(&relay.address))).await?;
+            Call::dial_from(swarm, dial_of(to.id, Some(circuit(&relay)))).await
+        };
+        let Some(home) = home_of(&to.address) else { return relayed.await };
+        let straight = Call::dial(dial_of(to.id, Some(multiaddr(home))), protocol, key, edge);
+        select_ok([straight.boxed(), relayed.boxed()]).await.map(|(call, _)| call)
     }
 
     /// Only shakes hands with `node` through `relay`, which shows that bytes pass both ways.

@@ -140,7 +140,7 @@ impl Peer {
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         (node.address_watch, node.reach.lacks_port) = (watch, lacks_port);
-        node.on_loopback = follows_swarm.then_some(OnLoopback { guests: options.guests });
+        node.on_loopback = follows_swarm.then_some(OnLoopback { socket, guests: options.guests });
         node.ledger = options.ledger.clone();
         node.set_stride(stride);
 
@@ -328,16 +328,27 @@ async fn run(
 /// In IPv6 a global one goes first, and a bridge for containers goes last.
 pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
-    drop(TcpListener::bind(socket)?);
-    swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
+    let free = TcpListener::bind(socket)?.local_addr()?;
+    // To other servers `[::]` means IPv4 too, but libp2p keeps its sockets to one version.
+    let is_for_both = socket.ip() == Ipv6Addr::UNSPECIFIED;
+    swarm.listen_on(multiaddr(if is_for_both { free } else { socket })).map_err(io::Error::other)?;
+    let on_ipv4 = (Ipv4Addr::UNSPECIFIED, free.port()).into();
+    if is_for_both && TcpListener::bind(on_ipv4).is_ok() {
+        swarm.listen_on(multiaddr(on_ipv4)).map_err(io::Error::other)?;
+    }
     let mut best: Option<SocketAddr> = None;
     let reach = |at: SocketAddr| {
-        (scope(at.ip()), !is_inward(at.ip()), !matches!(at.ip(), IpAddr::V6(ip) if ip.is_unique_local()))
+        (
+            scope(at.ip()),
+            !is_inward(at.ip()),
+            at.is_ipv6() == socket.is_ipv6(),
+            !matches!(at.ip(), IpAddr::V6(ip) if ip.is_unique_local()),
+        )
     };
     let search = async {
-        while best
-            .is_none_or(|best| socket.ip().is_unspecified() && reach(best) < (Scope::Network, true, true))
-        {
+        while best.is_none_or(|best| {
+            socket.ip().is_unspecified() && reach(best) < (Scope::Network, true, true, true)
+        }) {
             if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
                 best = socket_of(&address)
                     .filter(|new| best.is_none_or(|old| reach(old) < reach(*new)))

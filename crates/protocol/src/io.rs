@@ -28,6 +28,9 @@ pub trait Machine {
     /// Says which connections have had anything acknowledged since it was last said, about a [`DELIVERY_PERIOD`] ago.
     fn on_delivered(&mut self, _now: Time, _deliveries: &[Delivery]) {}
 
+    /// Says that the [`Input::Lost`] just before does not show that `node` has stopped: a time-out or a relay ended the connection.
+    fn on_out_of_reach(&mut self, _node: NodeId) {}
+
     /// Replaces [`NodeConfig::bootstrap`](crate::NodeConfig::bootstrap), since other nodes now answer where the user said to join.
     fn set_bootstrap(&mut self, _nodes: Vec<crate::Contact>) {}
 

@@ -56,6 +56,8 @@ async fn converse(
     mut remember: impl AsyncFnMut() -> anyhow::Result<()>,
     output: Output,
 ) -> anyhow::Result<()> {
+    #[cfg(unix)]
+    crate::type_ahead::restore_at_signals()?;
     let mut keyboard = Keyboard::open(!args.no_history)?;
     let mut conversation = Conversation::new(args.system.as_deref());
     if keyboard.is_terminal {

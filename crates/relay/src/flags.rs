@@ -140,7 +140,7 @@ pub fn sockets(text: &str) -> Result<Sockets, &'static str> {
 pub struct Sockets {
     /// As the user wrote it.
     pub text: String,
-    all: Vec<SocketAddr>,
+    pub all: Vec<SocketAddr>,
 }
 
 impl Sockets {

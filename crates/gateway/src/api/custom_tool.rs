@@ -1,16 +1,15 @@
 //! OpenAI's *custom* tools, which take free text. Open models know only functions, so they see one whose sole argument is that text.
 
-use relay_model::ToolCall;
+use relay_model::{LarkGrammar, ToolCall};
 use serde_json::{Value, json};
 
 use crate::error::ApiError;
 
 const ARGUMENT: &str = "input";
 
-/// The function that stands for a `tool`. Its grammar is shown to the model, and enforced if it is a regular expression.
+/// The function that stands for a `tool`. Its grammar is shown to the model, and enforced if a regular expression can say it.
 pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
-    let format = &tool["format"];
-    let grammar = format.get("grammar").unwrap_or(format);
+    let (format, grammar) = (&tool["format"], grammar(tool));
     let rule = match (format["type"].as_str(), grammar["syntax"].as_str().zip(grammar["definition"].as_str()))
     {
         (None | Some("text"), None) => String::new(),
@@ -25,13 +24,30 @@ pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
     };
     let mut text =
         json!({"type": "string", "description": format!("The tool's whole input, as plain text.{rule}")});
-    if let Some(regex) = grammar["definition"].as_str().filter(|_| grammar["syntax"] == "regex") {
-        text["pattern"] = as_pattern(regex).into();
+    let of_lark = || LarkGrammar(definition(tool, "lark")?).as_regex().filter(|regex| is_cheap(regex));
+    if let Some(regex) = definition(tool, "regex").map(String::from).or_else(of_lark) {
+        text["pattern"] = as_pattern(&regex).into();
     }
     let parameters = json!({"type": "object", "properties": {ARGUMENT: text}, "required": [ARGUMENT]});
     Ok(
         json!({"type": "function", "name": tool["name"], "description": tool["description"], "parameters": parameters}),
     )
+}
+
+/// The text of a `tool`'s grammar, if it has this `syntax`.
+pub fn definition<'a>(tool: &'a Value, syntax: &str) -> Option<&'a str> {
+    grammar(tool)["definition"].as_str().filter(|_| grammar(tool)["syntax"] == syntax)
+}
+
+fn grammar(tool: &Value) -> &Value {
+    tool["format"].get("grammar").unwrap_or(&tool["format"])
+}
+
+/// A class of Unicode has hundreds of ranges, and each use is compiled anew. A grammar with many is only checked at the end.
+fn is_cheap(regex: &str) -> bool {
+    const MOST_CLASSES: usize = 4;
+    [r"\w", r"\W", r"\d", r"\D", r"\p", r"\P"].iter().flat_map(|class| regex.matches(class)).count()
+        <= MOST_CLASSES
 }
 
 /// A schema's pattern for the texts that a regex in Rust's syntax matches whole. There `\w` and `\d` reach beyond ASCII.

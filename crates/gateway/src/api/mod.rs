@@ -6,7 +6,7 @@
 mod attachments;
 mod chat;
 mod completions;
-mod custom_tool;
+pub mod custom_tool;
 mod embeddings;
 mod fields;
 mod hidden_states;

@@ -33,6 +33,10 @@ export class Run {
   async follow(messages, signal) {
     for (const part of ["#story", "#progress"]) $(part).replaceChildren();
     this.change({ state: "running", chain: [], replacements: new Set() });
+    // A browser that leaves the page breaks its requests off before `pagehide`, with the error of a broken network.
+    let isLeaving = false;
+    const leave = () => (isLeaving = true);
+    addEventListener("beforeunload", leave);
     try {
       for await (const message of messages) {
         if (message.event) this.onNotice(message);
@@ -40,10 +44,12 @@ export class Run {
       }
     } catch (error) {
       // That is how browsers report any trouble of the network.
-      const failure = `Failed: ${error instanceof TypeError ? "the connection to the gateway broke" : error.message}`;
+      const broken = isLeaving ? NOTES.unfinished : "Failed: the connection to the gateway broke";
+      const failure = error instanceof TypeError ? broken : `Failed: ${error.message}`;
       this.turn.message.note = signal.aborted ? NOTES.stopped : failure;
       this.tell(this.turn.message.note, signal.aborted ? "" : "bad");
     }
+    removeEventListener("beforeunload", leave);
     this.showPace();
     this.change({ state: "ended" });
   }

@@ -51,7 +51,9 @@ impl Order {
 
     /// Whether each choice's text is kept, to be validated at its end.
     pub fn is_checked(&self) -> bool {
-        self.schemas.answer.is_some() || !self.schemas.strict_tools.is_empty()
+        self.schemas.answer.is_some()
+            || !self.schemas.strict_tools.is_empty()
+            || !self.schemas.larks.is_empty()
     }
 
     pub fn scores_prompt(&self) -> bool {

@@ -6,7 +6,7 @@ pub mod usage;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ use crate::options::Options;
 
 /// A change to an entry counts once it has been read twice, so a file that an editor is still writing shuts nobody out.
 const READ_EVERY: Duration = Duration::from_millis(400);
+/// The usage of so many names that have left the file is kept for their return. Beyond that, the first to leave is forgotten.
+const MOST_ABSENT: usize = 100_000;
 
 pub struct Keys {
     /// Those of `--api-key`, which are named by their place.
@@ -25,6 +27,8 @@ pub struct Keys {
     file: Option<KeysFile>,
     /// By the key's hash, so the time of a search tells nothing of any key.
     accounts: RwLock<FxHashMap<blake3::Hash, Arc<Account>>>,
+    /// Those whose names have left the file, the latest last.
+    absent: Mutex<Vec<Arc<Account>>>,
     /// All callers of a gateway with no keys.
     anyone: Option<Arc<Account>>,
     /// The file cannot be read, and its last good keys hold.
@@ -41,7 +45,8 @@ impl Keys {
         let (fixed, file) =
             (Vec::from_iter(options.api_keys.iter().zip(1..).map(entry)), options.keys_file.clone());
         let anyone = (fixed.is_empty() && file.is_none()).then(|| Account::new("anyone"));
-        let keys = Keys { fixed, file, accounts: RwLock::default(), anyone, is_stale: false.into() };
+        let (accounts, absent) = Default::default();
+        let keys = Keys { fixed, file, accounts, absent, anyone, is_stale: false.into() };
         keys.replace(keys.file.as_ref().map_or(&[], |file| &file.entries));
         keys
     }
@@ -107,12 +112,20 @@ impl Keys {
 
     fn replace(&self, of_file: &[Entry]) {
         let mut accounts = self.accounts.write().expect("nothing panics with the lock");
-        let mut known = BTreeMap::from_iter(accounts.drain().map(|(_, it)| (it.name.clone(), it)));
+        let mut absent = self.absent.lock().expect("nothing panics with the lock");
+        absent.extend(accounts.drain().map(|(_, account)| account));
+        let mut known = BTreeMap::from_iter(absent.iter().map(|it| (it.name.clone(), it.clone())));
+        let mut present = BTreeMap::new();
         for Entry { name, key, max_sessions } in self.fixed.iter().chain(of_file) {
-            let account = known.remove(name).unwrap_or_else(|| Account::new(name));
+            let account = present
+                .entry(name)
+                .or_insert_with(|| known.remove(name).unwrap_or_else(|| Account::new(name)));
             account.max_sessions.store(*max_sessions, Relaxed);
-            accounts.insert(blake3::hash(key.as_bytes()), account);
+            accounts.insert(blake3::hash(key.as_bytes()), account.clone());
         }
+        absent.retain(|account| known.remove(&account.name).is_some());
+        let excess = absent.len().saturating_sub(MOST_ABSENT);
+        absent.drain(..excess);
     }
 }
 

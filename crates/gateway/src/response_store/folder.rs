@@ -5,10 +5,11 @@
 //! taking a writer's chunks for spare ones. Nothing that is remembered decides what is removed, so gateways can share a folder.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::PathBuf;
 use std::sync::RwLock;
+use std::time::{Duration, Instant};
 
 use relay_disk::{Draft, Readers};
 
@@ -16,6 +17,11 @@ use super::Owner;
 use super::chunks::{Chunks, Name, Unsaved};
 use super::record::{Recipes, Record, is_missing};
 use crate::seal::seal;
+
+/// Another gateway may be paused while it has the lock. A sweep can be left for later, and writers wait behind it.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(3);
+const WRITER_PATIENCE: Duration = Duration::from_secs(20);
+const LOCK_RETRY: Duration = Duration::from_millis(1);
 
 pub struct Folder {
     pub path: PathBuf,
@@ -104,8 +110,10 @@ impl Folder {
     /// Leaves its chunks to a sweep.
     pub fn remove(&self, key: Key) -> io::Result<()> {
         // Its migration must not bring it back. Where the disk is too full for the lock, none can be under way.
-        let _alone = matches!(self.unmigrated(key), Ok(Some(_))).then(|| self.lock_out_writers());
-        relay_disk::remove(&self.file(key))
+        match matches!(self.unmigrated(key), Ok(Some(_))).then(|| self.lock_out_writers()) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+            _alone => relay_disk::remove(&self.file(key)),
+        }
     }
 
     /// Removes the chunks of `owners` that no response needs, and says how many each has lost. An owner is left out if one of its
@@ -176,19 +184,32 @@ impl Folder {
     }
 
     fn lock_out_sweeps(&self) -> io::Result<impl Sized> {
-        Ok((self.turns.read(), self.lock_file(File::lock_shared)?))
+        Ok((self.turns.read(), self.lock_file(File::try_lock_shared, WRITER_PATIENCE)?))
     }
 
     fn lock_out_writers(&self) -> io::Result<impl Sized> {
-        Ok((self.turns.write(), self.lock_file(File::lock)?))
+        // Sweeps that wait in line share one wait.
+        let (began, turn) = (Instant::now(), self.turns.write());
+        Ok((turn, self.lock_file(File::try_lock, SWEEP_PATIENCE.saturating_sub(began.elapsed()))?))
     }
 
     /// The system lifts the lock however the process ends. On a file system that has none, a gateway needs a folder of its own.
-    fn lock_file(&self, lock: fn(&File) -> io::Result<()>) -> io::Result<File> {
+    fn lock_file(
+        &self,
+        try_lock: fn(&File) -> Result<(), TryLockError>,
+        patience: Duration,
+    ) -> io::Result<File> {
         let mut options = File::options();
         let file =
             options.read(true).write(true).create(true).truncate(false).open(self.path.join("lock"))?;
-        let _ = lock(&file);
+        let began = Instant::now();
+        while let Err(TryLockError::WouldBlock) = try_lock(&file) {
+            if began.elapsed() >= patience {
+                let problem = "another gateway has locked the folder of stored responses, and may be paused";
+                return Err(io::Error::new(io::ErrorKind::TimedOut, problem));
+            }
+            std::thread::sleep(LOCK_RETRY);
+        }
         Ok(file)
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use relay_model::sandbox::{Service, resident_bytes};
-use relay_model::{AnswerFormat, Chat, GrammarCompiler, Model, ModelSpec, ResponseFormat, Tool, ToolChoice};
+use relay_model::{
+    AnswerFormat, Chat, GrammarCompiler, LarkGrammar, Model, ModelSpec, ResponseFormat, Tool, ToolChoice,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -18,8 +20,11 @@ pub enum Job {
         must_call: bool,
         format: Box<AnswerFormat>,
     },
-    /// Schemas, each with a text that should follow it.
-    Validate(Vec<(Value, String)>),
+    /// Schemas and Lark grammars, each with a text that should follow it.
+    Validate {
+        schemas: Vec<(Value, String)>,
+        larks: Vec<(String, String)>,
+    },
 }
 
 /// What came of a job.
@@ -47,8 +52,13 @@ impl Job {
                 let _grammar = compiler.compile(&chat, &format);
                 Outcome { breach: None, grown_bytes: resident_bytes().saturating_sub(before) }
             }
-            Job::Validate(pairs) => {
-                let breach = pairs.iter().find_map(|(schema, text)| validate::breach(schema, text));
+            Job::Validate { schemas, larks } => {
+                let breach =
+                    schemas.iter().find_map(|(schema, text)| validate::breach(schema, text)).or_else(|| {
+                        let is_broken =
+                            larks.iter().any(|(lark, text)| LarkGrammar(lark).accepts(text) == Some(false));
+                        is_broken.then(|| "a custom tool's input does not follow its Lark grammar".into())
+                    });
                 Outcome { breach, ..Outcome::default() }
             }
         }

@@ -8,6 +8,7 @@ mod job;
 mod numbers;
 mod validate;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub struct Schemas {
     /// What the caller has written of that answer.
     pub begun_json: String,
     pub strict_tools: Vec<Tool>,
+    /// The Lark grammars of custom tools, by their names.
+    pub larks: BTreeMap<String, String>,
     /// An estimate of the memory that each copy of their grammar takes.
     pub grammar_bytes: usize,
 }
@@ -74,6 +77,7 @@ impl SchemaChecker {
             answer,
             begun_json: format.begun_json.clone(),
             grammar_bytes,
+            larks: BTreeMap::new(),
             strict_tools: callable.filter(|tool| tool.strict).cloned().collect(),
         })
     }

@@ -27,6 +27,7 @@ use panels::{PANELS, Panels, SLAB, fetch_ahead};
 use quantised::QuantisedSlab;
 use rayon::prelude::*;
 use std::cell::RefCell;
+use std::ops::Range;
 use tile::Tile;
 
 thread_local! {
@@ -108,6 +109,24 @@ impl Linear {
         })
     }
 
+    /// The same for one tensor that is too large to be in memory twice. `read` gives a range of its stored bytes at a time.
+    pub fn read_in(
+        arena: &Arena,
+        format: Format,
+        [outputs, inputs]: [usize; 2],
+        read: impl Fn(Range<usize>) -> Vec<u8>,
+    ) -> Linear {
+        const PIECE_BYTES: usize = 4 << 20;
+        let row_bytes = format.row_bytes(inputs).expect("rows are whole");
+        let at_once = PIECE_BYTES.div_ceil(row_bytes).next_multiple_of(SLAB);
+        let mut tensor = Tensor::blank(arena, format, outputs, inputs);
+        for first in (0..outputs).step_by(at_once) {
+            let piece = read(first * row_bytes..outputs.min(first + at_once) * row_bytes);
+            tensor.fill(first, &Vec::from_iter(piece.chunks_exact(row_bytes)));
+        }
+        Linear(Weights::Tensors { inputs, tensors: vec![tensor] })
+    }
+
     /// The width of a product's row.
     #[inline]
     pub fn outputs(&self) -> usize {
@@ -146,17 +165,30 @@ impl Linear {
 impl Tensor {
     fn new(arena: &Arena, &Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
         assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
+        let mut tensor = Tensor::blank(arena, format, rows.len(), inputs);
+        tensor.fill(0, rows);
+        tensor
+    }
+
+    fn blank(arena: &Arena, format: Format, outputs: usize, inputs: usize) -> Tensor {
         let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
-        let mut words = arena.take(rows.len().div_ceil(SLAB) * slab_words);
+        let words = arena.take(outputs.div_ceil(SLAB) * slab_words);
+        Tensor { format, outputs, slab_words, words, spoilt: Vec::new() }
+    }
+
+    /// Packs the next `rows`, of which the `first` begins a slab.
+    fn fill(&mut self, first: usize, rows: &[&[u8]]) {
+        let Tensor { format, slab_words, .. } = *self;
+        let words = &mut self.words.get_mut()[first / SLAB * slab_words..];
         let pack = match Layout::of(format) {
             Some(_) => quantised::pack,
             None if format.has_codebook() => codebook::pack,
             None => floats::pack,
         };
-        let slabs = rows.par_chunks(SLAB).zip(words.get_mut().par_chunks_mut(slab_words));
+        let slabs = rows.par_chunks(SLAB).zip(words.par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
         let spoilt = (0..rows.len()).into_par_iter().filter(|&output| !format.is_finite(rows[output]));
-        Tensor { format, outputs: rows.len(), slab_words, words, spoilt: spoilt.collect() }
+        self.spoilt.par_extend(spoilt.map(|output| first + output));
     }
 
     fn is_quantised(&self) -> bool {

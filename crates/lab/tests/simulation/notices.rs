@@ -40,6 +40,11 @@ fn so_is_a_first_one_to_a_client_that_is_short_of_cpu() {
 }
 
 #[test]
+fn a_hole_that_a_cut_makes_is_named_within_five_seconds() {
+    crate::known_issues::seeds::never_show(Symptom::HiddenHole, &[(611867, fuzz::Options::default())]);
+}
+
+#[test]
 fn a_full_swarm_refuses_verified_requests_as_busy() {
     /// Only every other session is verified.
     struct Mixed(bool);

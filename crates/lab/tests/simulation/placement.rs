@@ -1,6 +1,7 @@
 //! Peers that choose their own blocks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use relay_lab::history::History;
 
@@ -16,9 +17,11 @@ fn holders(history: &History) -> [u32; BLOCKS] {
 
 #[test]
 fn peers_that_join_together_cover_every_block_evenly_though_the_dht_lags() {
-    for (joiners, seed) in
-        [12, 24, 60].into_iter().flat_map(|joiners| (1..=4).map(move |seed| (joiners, seed)))
-    {
+    joiners_cover_evenly(&[12, 24, 60], 1..5);
+}
+
+pub fn joiners_cover_evenly(counts: &[u32], seeds: Range<u64>) {
+    for (joiners, seed) in counts.iter().flat_map(|&joiners| seeds.clone().map(move |seed| (joiners, seed))) {
         let class =
             "{ class = 'free', count = 0, span = [8, 8], regions = [1], step_ms = 1, position_ms = 0.05,
             cache_positions = 4096, load_s = 0.2, up_mbit = 100, down_mbit = 100 }";
@@ -38,6 +41,13 @@ fn peers_that_join_together_cover_every_block_evenly_though_the_dht_lags() {
         let is_fair = |&count: &u32| count > 0 && count.abs_diff(even) <= 1;
         assert!(holders.iter().all(is_fair), "{joiners} peers, seed {seed}: {holders:?}");
     }
+}
+
+// Known issue: journal/bugs/k98a-a-crowd-joins-unevenly.md
+#[test]
+#[should_panic(expected = "60 peers, seed")]
+fn sixty_peers_that_join_together_are_even_on_every_seed() {
+    joiners_cover_evenly(&[60], 5..500);
 }
 
 /// `relay plan` promises these peers a standby for each block.

@@ -51,6 +51,28 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     }
 }
 
+// Known issue: journal/bugs/verifying-one-spare-holder-falls-behind.md
+#[test]
+#[should_panic(expected = "the spare holder was behind")]
+fn so_do_six_long_answers() {
+    let pins = [FRONT, FRONT, FRONT, BACK, BACK, BACK];
+    let load = [
+        "load.prompt_tokens={ median = 2200, sigma = 0, max = 2200 }",
+        "load.output_tokens=[1800, 1800]",
+        "events.0.sessions=6",
+        "events.0.for_s=90",
+    ];
+    let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
+    let settings = Vec::from_iter(load.into_iter().chain(caches.iter().map(String::as_str)));
+    assert!(longest_pause_ms(story(&pins, &settings, |_| "position_ms=1".into())) < 10_000, "with no fault");
+    for fault in [Fault::Crash, Fault::Leave] {
+        let mut story = story(&pins, &settings, |_| "position_ms=1".into());
+        story.simulation.run_for(110.0);
+        story.strike_server_of(4, fault);
+        assert!(longest_pause_ms(story) < 10_000, "the spare holder was behind");
+    }
+}
+
 #[test]
 fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
     // One heir needs a minute to catch up with both chains, and a crash gives it no further time.
@@ -83,6 +105,31 @@ fn verified_answers_that_unequal_holders_let_in_outlive_the_loss_of_a_large_one(
     for caches in [[8192, 8192, 2048], [8192, 8192, 1100], [16384, 6144, 3072], [8192, 8192, 4096]] {
         let mut story = story(&[[0, 8]; 3], &load, |nth| format!("cache_positions={}", caches[nth]));
         story.simulation.run_for(12.0);
+        let large = story.simulation.director().holders_of(0).next().unwrap();
+        story.simulation.strike(large, Fault::Crash);
+        assert!(longest_pause_ms(story) < 10_000, "no room was kept in {caches:?}");
+    }
+}
+
+#[test]
+fn so_do_they_however_their_chains_are_paired() {
+    let swarms: [&[u32]; 4] =
+        [&[8192, 8192, 2048, 2048], &[8192, 8192, 2048, 2048, 2048], &[8192, 8192, 4096, 4096], &[8192; 4]];
+    for caches in swarms {
+        // The two large holders are the quickest, so the first answers take both, and later ones neither.
+        let speed = |nth| format!("peers.{nth}.step_ms={}", if nth < 2 { 8 } else { 24 });
+        let speeds = Vec::from_iter((0..caches.len()).map(speed));
+        let mut settings = vec![
+            "load.prompt_tokens={ median = 500, sigma = 0, max = 500 }",
+            "load.output_tokens=[500, 500]",
+            "events.0.sessions=16",
+            "events.0.for_s=16",
+            "network.rtt_ms=[[100]]",
+        ];
+        settings.extend(speeds.iter().map(String::as_str));
+        let mut story =
+            story(&vec![[0, 8]; caches.len()], &settings, |nth| format!("cache_positions={}", caches[nth]));
+        story.simulation.run_for(16.0);
         let large = story.simulation.director().holders_of(0).next().unwrap();
         story.simulation.strike(large, Fault::Crash);
         assert!(longest_pause_ms(story) < 10_000, "no room was kept in {caches:?}");

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use relay_lab::fuzz;
-use relay_lab::history::Role;
+use relay_lab::history::{PeerState, Role};
 use relay_lab::link::Nanos;
-use relay_lab::scenario::Fault;
-use relay_lab::sim::{Mischief, Tap};
-use relay_lab::world::Node;
+use relay_lab::scenario::{Fault, Scenario};
+use relay_lab::sim::{Mischief, Options, Simulation, Tap};
+use relay_lab::world::{Node, RunOptions};
 use relay_protocol::{Message, Strategy};
 
 use crate::storms;
@@ -93,4 +93,18 @@ fn a_new_client_waits_for_its_own_shard_and_does_not_collect_the_others() {
     let clients = history.upkeep.iter().filter(|node| node.role == Role::Client);
     let most = clients.map(|client| client.adverts).max();
     assert!(most.is_some_and(|most| most < 80), "{most:?}");
+}
+
+#[test]
+fn peers_in_shards_of_fifty_stop_moving() {
+    for seed in 1..=2 {
+        let scenario =
+            Scenario::parse(include_str!("worlds/small-shards.toml"), &[format!("seed={seed}")]).unwrap();
+        let run =
+            RunOptions { strategy: Strategy { shard_size: 102, ..Strategy::default() }, settle_s: None };
+        let options = Options { run, redraw: crate::known_issues::redraw(), ..Options::default() };
+        let history = Simulation::new(&scenario, &options).unwrap().finish();
+        let moves = history.peers.iter().filter(|it| it.ms > 60_000 && it.state == PeerState::Loading);
+        assert_eq!(moves.count(), 0, "seed {seed}");
+    }
 }

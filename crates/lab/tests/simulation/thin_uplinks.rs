@@ -1,6 +1,6 @@
 //! Peers whose uplinks are thin, whether or not they have been told.
 
-use relay_lab::check::check;
+use relay_lab::check::{Breach, check};
 use relay_lab::history::Reason;
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
@@ -57,5 +57,14 @@ fn a_peer_that_is_learning_its_uplink_is_not_taken_for_dead() {
         let history = run.finish();
         let mut notices = history.sessions.iter().flat_map(|session| &session.notices);
         assert!(notices.all(|it| it.reason() != Some(Reason::Repairing)), "a sound chain was repaired");
+    }
+}
+
+// Known issue: journal/bugs/k98b-thin-uplinks-refuse-a-third-session.md
+#[test]
+#[should_panic(expected = "one of three sessions was refused")]
+fn six_peers_on_thin_uplinks_always_take_three_sessions() {
+    for run in crate::known_issues::runs_of_seeds(THIN_UPLINKS, 1..201) {
+        run.must_not(Breach::Refusals, "one of three sessions was refused");
     }
 }

@@ -64,3 +64,10 @@ fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
         assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
     }
 }
+
+#[test]
+fn a_peer_that_waits_for_a_core_replays_beside_steps_in_time() {
+    for run in runs(include_str!("worlds/late-source.toml")).take(12) {
+        run.must_not(Breach::LongWait, LONG_WAIT);
+    }
+}

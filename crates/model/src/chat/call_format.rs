@@ -36,6 +36,8 @@ pub(crate) struct ArgumentTags {
     pub close: String,
     /// How the template writes `null`, `true` and `false`. Many write them as Python does.
     pub own_words: [String; 3],
+    /// What may stand before and after a string, and is no part of it. MiniCPM5 has XML's CDATA.
+    pub wrapper: Option<[String; 2]>,
 }
 
 impl ArgumentTags {
@@ -99,6 +101,18 @@ impl CallFormat {
         self.marker().into_iter().chain(self.own_marker.as_deref()).collect()
     }
 
+    /// Whether a call begins in `text`. A marker that goes on otherwise than to arguments or one of these `names` is only mentioned.
+    pub fn begins_in(&self, text: &str, names: &[&str]) -> bool {
+        let before_name = self.open[self.marker().map_or(0, str::len)..].trim_start();
+        let heads = if before_name.is_empty() { names } else { &[before_name] };
+        let mut rests =
+            self.markers().into_iter().flat_map(|marker| text.split(marker).skip(1)).map(str::trim_start);
+        rests.any(|rest| {
+            rest.trim_start_matches('[').starts_with('{')
+                || heads.iter().any(|head| rest.starts_with(head) || head.starts_with(rest))
+        })
+    }
+
     /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.
     pub fn name_ends(&self) -> Vec<&str> {
         match &self.tags {
@@ -141,6 +155,7 @@ impl CallFormat {
             .chain(&self.between)
             .chain(&self.own_marker)
             .chain(tags)
+            .chain(self.tags.iter().flat_map(|it| it.wrapper.iter().flatten()))
             .any(|part| part.contains(text))
             || self.marker().is_none() && text == Self::PYTHON_TAG
     }

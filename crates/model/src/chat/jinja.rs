@@ -4,7 +4,7 @@
 use super::json::Json;
 use super::{lists, python};
 use crate::sandbox::Service;
-use minijinja::{Environment, Error, ErrorKind, syntax::SyntaxConfig};
+use minijinja::{Environment, Error, ErrorKind};
 use serde::{Deserialize, Serialize};
 use time::{OffsetDateTime, format_description::parse_strftime_borrowed};
 
@@ -56,7 +56,6 @@ fn render(
     Request { source, variables, parses_arguments, unix_seconds, fuel }: Request,
 ) -> Result<String, Error> {
     let mut jinja = Environment::new();
-    jinja.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
     jinja.set_fuel(Some(fuel));
     python::imitate(&mut jinja);
     jinja.add_function("namespace", lists::namespace);
@@ -71,7 +70,7 @@ fn render(
     }
     // Python's Jinja does this to a template that was saved on Windows.
     let source = source.replace("\r\n", "\n").replace('\r', "\n");
-    jinja.render_str(&without_generation_tags(&source), python::to_value(variables))
+    python::render(&jinja, &without_generation_tags(&source), python::to_value(variables))
 }
 
 /// Reads the text at the end of `path` as JSON. The path leads through each item of a list.

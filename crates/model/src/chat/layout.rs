@@ -9,6 +9,7 @@ use super::message::CallShape;
 use super::prefix::{late_systems, without_late_systems};
 use super::{
     CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, plainer, template_variables,
+    typescript,
 };
 use crate::InputError;
 use std::cell::Cell;
@@ -197,6 +198,11 @@ impl Renderer<'_> {
         answers.for_each(|answer| self.thoughts.hide_mentions(&mut answer.content, &wedge));
         let mut variables = self.chat.chat_template_kwargs.clone();
         variables.extend(template_variables(&messages, tools, shape));
+        if self.template.source.contains(typescript::VARIABLE) {
+            variables["tools"].sort_all_objects();
+            variables
+                .extend(typescript::declare(tools).map(|text| (typescript::VARIABLE.into(), text.into())));
+        }
         variables.insert("add_generation_prompt".into(), opens_turn.into());
         let text = self.template.render(variables, shape, self.chat.created)?.replace(&wedge, "");
         Ok(match self.calls.filter(|_| !layout.preambles.is_empty()) {

@@ -19,6 +19,7 @@ mod template;
 mod thought_budget;
 mod thoughts;
 mod turn;
+mod typescript;
 
 use crate::{InputError, Model};
 use serde::Deserialize;
@@ -140,10 +141,12 @@ impl Chat {
 
     /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
     /// call's arguments, into which a model copies what it has read, or a later answer that repeats a result's spelling.
+    /// Where there are tools, the user's messages count as results: agents put files into them, and the model can act on a forgery.
     fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
         let (mut chat, wedge, controls) =
             (self.clone(), layout::stem_of_marks(self), model.text().controls());
         let (mut read, last) = (BTreeSet::new(), self.messages.len().saturating_sub(1));
+        let has_tools = !self.tools.is_empty() || !self.loaded_tools.is_empty();
         for (index, message) in chat.messages.iter_mut().enumerate() {
             if message.role == "assistant" && !(self.continue_final_message && index == last) {
                 // Some callers write an answer's thoughts into its content.
@@ -151,8 +154,14 @@ impl Chat {
                 message.content = controls.part(&message.content, &wedge, is_quoted);
                 message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
             }
+            // The tags of tools and thoughts leave no turn, and Qwen's templates expect them in the user's text.
+            let is_harmless = |spelling: &str| spelling.contains("tool_") || thoughts::is_tag(spelling);
+            let may_forge = || {
+                has_tools && !controls.find_in(&self.messages[index].content).all(|(_, it)| is_harmless(it))
+            };
             // Templates also call a result's role `ipython`, `function` or `observation`.
-            if !message.is_system() && message.role != "user" && message.role != "assistant" {
+            if !message.is_system() && (may_forge() || message.role != "user") && message.role != "assistant"
+            {
                 read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
                 message.content = controls.part(&message.content, &wedge, |_| true);
             }
@@ -205,11 +214,9 @@ impl Chat {
         let calls = self.call_format(template, thoughts);
         let begun_text =
             begun.and_then(|it| thoughts.split(it).1).filter(|_| self.callable_tools().next().is_some());
-        if calls
-            .iter()
-            .flat_map(CallFormat::markers)
-            .any(|marker| begun_text.is_some_and(|it| it.contains(marker)))
-        {
+        let names =
+            Vec::from_iter(self.tools.iter().chain(&self.loaded_tools).map(|tool| tool.name.as_str()));
+        if calls.as_ref().zip(begun_text).is_some_and(|(calls, text)| calls.begins_in(text, &names)) {
             return refusal(
                 "a call cannot be continued from the assistant's last message; ask for one by `tool_choice`",
             );
@@ -228,13 +235,14 @@ impl Chat {
         if self.must_not_call() {
             earlier.extend(calls.as_ref().and_then(CallFormat::plea_for_words));
         }
-        let (text, start) = match begun {
+        let (mut text, start) = match begun {
             Some(begun) => renderer.resume(&earlier, begun)?,
             None => renderer.open_turn(&earlier)?,
         };
         let lacks_names = renderer.lacks_names.get();
         let mut format = AnswerFormat::new(self, thoughts, start, calls);
         format.prompt_lacks_names = lacks_names;
+        format.restore_trimmed(&mut text);
         Ok((text, format))
     }
 

@@ -5,6 +5,10 @@ use crate::schema::{Choice, Schema, TooLarge};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 
+/// Keywords by which a schema may speak of other keys than its `properties`.
+const ALLOW_MORE_KEYS: &str = "additionalProperties patternProperties unevaluatedProperties propertyNames allOf anyOf oneOf \
+                               $ref $dynamicRef then else dependentSchemas dependentRequired dependencies";
+
 /// The schema of all of a tool's arguments.
 #[derive(Clone, Copy)]
 pub(crate) struct Parameters<'a>(pub &'a Value);
@@ -38,9 +42,17 @@ impl<'a> Parameters<'a> {
             let (mut is_json, mut is_text) = (false, false);
             for choice in schema.choices(&[self.0])? {
                 let schemas = schema.of_key(&choice, key)?;
-                match schema.follows(json, &schemas)? {
-                    true => is_json = true,
-                    false => is_text |= schema.follows(&text.into(), &schemas)?,
+                let mut ways = Vec::from_iter(
+                    conditional(&choice, key).into_iter().filter(|_| schemas.is_empty()).map(|it| vec![it]),
+                );
+                if ways.is_empty() {
+                    ways.push(schemas);
+                }
+                for schemas in ways {
+                    match schema.follows(json, &schemas)? {
+                        true => is_json = true,
+                        false => is_text |= schema.follows(&text.into(), &schemas)?,
+                    }
                 }
             }
             Ok::<_, TooLarge>((is_json, is_text))
@@ -50,6 +62,16 @@ impl<'a> Parameters<'a> {
             Ok((false, true)) => ValueKind::Text,
             _ => ValueKind::Json,
         }
+    }
+
+    /// The same where no `Value` holds the JSON that `text` spells. Such a number would reach the caller as infinity, so a string wins.
+    pub fn kind_of_unheld(self, key: &str, text: &str) -> ValueKind {
+        let types = self.types(key).unwrap_or_default();
+        let may_be = |(bracket, name)| text.trim_start().starts_with(bracket) && types.contains(&name);
+        let is_text = types.contains(&"string")
+            && ![('[', "array"), ('{', "object")].into_iter().any(may_be)
+            && self.may_be_text(key, text);
+        if is_text { ValueKind::Text } else { ValueKind::Json }
     }
 
     /// Whether a grammar may have taken `text` for a bare string. Beside some strings, it so takes all that is in brackets.
@@ -67,10 +89,9 @@ impl<'a> Parameters<'a> {
         let Parameters(parameters) = self;
         let mut schema = parameters.clone();
         schema["type"] = "object".into();
-        let says_more = ["additionalProperties", "patternProperties", "allOf", "anyOf", "oneOf", "$ref"];
         let mut required = parameters["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         if let Some(listed) = parameters["properties"].as_object()
-            && says_more.iter().all(|&keyword| parameters.get(keyword).is_none())
+            && ALLOW_MORE_KEYS.split(' ').all(|keyword| parameters.get(keyword).is_none_or(|it| it == false))
             && required.all(|key| listed.contains_key(key))
         {
             schema["additionalProperties"] = false.into();
@@ -104,4 +125,13 @@ impl<'a> Parameters<'a> {
         }
         Ok(types.into_iter().collect())
     }
+}
+
+/// What may bind the value of `key` under keywords that no grammar enforces.
+fn conditional<'a>(choice: &Choice<'a>, key: &str) -> Vec<&'a Value> {
+    let dependents =
+        choice.all("dependentSchemas").chain(choice.all("dependencies")).filter_map(Value::as_object);
+    let branches = choice.all("then").chain(choice.all("else")).chain(dependents.flat_map(|it| it.values()));
+    let named = Vec::from_iter(branches.filter_map(|branch| branch["properties"].get(key)));
+    if named.is_empty() { choice.all("unevaluatedProperties").collect() } else { named }
 }

@@ -16,6 +16,8 @@ const DESCRIPTION: &str = "zq_description";
 const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
 const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
 const WORDS: &str = r#"{"zq_null":null,"zq_true":true,"zq_false":false}"#;
+/// A string that XML would have to escape.
+const MARKUP: &str = "zq_<&\nzq_";
 const ANSWER: &str = "Zq_Z";
 /// Real templates write a few kilobytes for them. What is read off is searched for at each token of an answer.
 const LONGEST_TEXT: usize = 64 << 10;
@@ -124,12 +126,21 @@ impl Probe<'_> {
             let own = after_key.and_then(|(_, rest)| Some(rest.split_once(close)?.0));
             own.filter(|own| !own.is_empty() && own.chars().all(char::is_alphabetic)).unwrap_or(word).into()
         });
+        let wrapper = self.wrapper(before_string, close);
         let [open, before_string, before_json, close] =
             [open, before_string, before_json, close].map(Into::into);
         is_usable.then_some(CallFormat {
-            tags: Some(ArgumentTags { open, before_string, before_json, close, own_words }),
+            tags: Some(ArgumentTags { open, before_string, before_json, close, own_words, wrapper }),
             ..format
         })
+    }
+
+    /// What the template puts around a string with markup in it, within these tags.
+    fn wrapper(&self, before: &str, close: &str) -> Option<[String; 2]> {
+        let called = self.render("", &[&json!({"zq_key": MARKUP}).to_string()])?;
+        let (_, value) = called.rsplit_once(&format!("zq_key{before}"))?;
+        let (start, end) = value.split_once(close)?.0.split_once(MARKUP)?;
+        (start.starts_with('<') && !end.is_empty()).then(|| [start.into(), end.into()])
     }
 
     /// The tag or the fence with which a call begins, and which an answer does not have.
@@ -141,6 +152,8 @@ impl Probe<'_> {
         let (_, end) =
             [("<", '>'), ("[", ']'), ("```tool", '\n')].into_iter().find(|(it, _)| open.starts_with(it))?;
         let marker = open.split_inclusive(end).next()?.split("zq_").next()?.trim_end();
+        // Instructions before the question may name the marker, as OLMo 3's do.
+        let answered = answered.rsplit("zq_question").next()?;
         // A bare bracket begins ordinary text too.
         let is_telling =
             marker.contains(char::is_alphabetic) && !marker.contains('{') && !answered.contains(marker);

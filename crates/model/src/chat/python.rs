@@ -2,14 +2,20 @@
 
 use super::jinja::invalid;
 use super::json::Json;
+use minijinja::machinery::{self, CodeGenerator, Instruction};
+use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{
     Kwargs, Object, ObjectRepr, Rest, Serde, StringInput, Value, ValueKind, ValueOrKwargs, from_args,
 };
-use minijinja::{Environment, Error, State, filters};
+use minijinja::{AutoEscape, Environment, Error, State, filters};
 use std::fmt;
 use std::sync::Arc;
 
+/// The function that stands for the operator. No template can name it.
+const JOIN: &str = "~";
+
 pub fn imitate(jinja: &mut Environment<'_>) {
+    jinja.add_function(JOIN, |left: &Value, right: &Value| text(left) + &text(right));
     jinja.set_formatter(|out, _, value| Ok(out.write_str(&text(value))?));
     jinja.set_unknown_method_callback(method);
     jinja.add_filter("tojson", tojson);
@@ -22,6 +28,33 @@ pub fn imitate(jinja: &mut Environment<'_>) {
     jinja.add_test("sequence", |value: &Value| {
         matches!(value.kind(), ValueKind::Undefined | ValueKind::String | ValueKind::Seq | ValueKind::Map)
     });
+}
+
+/// The library has no hook for how `~` spells its operands, so that instruction is replaced.
+pub fn render<'a>(jinja: &'a Environment<'a>, source: &'a str, variables: Value) -> Result<String, Error> {
+    let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+    let mut compiler = CodeGenerator::new("template", source);
+    compiler.compile_stmt(&machinery::parse(source, "template", syntax)?);
+    let (mut main, mut blocks) = compiler.finish();
+    for code in blocks.values_mut().chain([&mut main]) {
+        for index in 0.. {
+            match code.get_mut(index) {
+                Some(step @ Instruction::StringConcat) => *step = Instruction::CallFunction(JOIN, Some(2)),
+                Some(_) => {}
+                None => break,
+            }
+        }
+    }
+    let mut text = String::new();
+    machinery::eval(
+        jinja,
+        &main,
+        variables,
+        &blocks,
+        &mut machinery::make_string_output(&mut text),
+        AutoEscape::None,
+    )?;
+    Ok(text)
 }
 
 /// What Jinja has no value for, such as a number of 50 digits. It is written as it was given.
@@ -51,7 +84,7 @@ pub fn to_value(json: Json) -> Value {
 }
 
 /// Python's `str`.
-fn text(value: &Value) -> String {
+pub fn text(value: &Value) -> String {
     let repr = |it: &Value| if it.kind() == ValueKind::String { format!("{it:?}") } else { text(it) };
     let field = |key: &Value| format!("{}: {}", repr(key), repr(&value.get_item(key).unwrap_or_default()));
     let each = |write: &dyn Fn(&Value) -> String| {

@@ -12,6 +12,8 @@ pub struct ThoughtBudget {
     closing: Vec<u32>,
     /// How much of `closing` has been written.
     closed: usize,
+    /// The name of one of harmony's channels comes next.
+    is_at_channel: bool,
 }
 
 impl ThoughtBudget {
@@ -26,7 +28,13 @@ impl ThoughtBudget {
         };
         let closing = model.try_encode(&closing, false)?;
         let reader = AnswerReader::new(format.clone());
-        Ok(Some(ThoughtBudget { reader, tokens_left: tokens as usize, closing, closed: 0 }))
+        Ok(Some(ThoughtBudget {
+            reader,
+            tokens_left: tokens as usize,
+            closing,
+            closed: 0,
+            is_at_channel: false,
+        }))
     }
 
     /// The token that must come next, if any.
@@ -35,9 +43,20 @@ impl ThoughtBudget {
         self.closing.get(self.closed).copied().filter(|_| is_spent || self.closed > 0)
     }
 
+    /// Keeps harmony's thoughts from beginning again once they are spent. An answer and a call both have another channel.
+    pub(crate) fn forbid_more(&self, model: &Model, allowed: &mut [bool]) {
+        if self.is_at_channel && self.tokens_left <= self.closing.len() {
+            let channel = &harmony::THOUGHTS.as_bytes()[harmony::CHANNEL.len()..];
+            for (token, is_allowed) in (0..).zip(allowed).filter(|(_, is_allowed)| **is_allowed) {
+                *is_allowed = model.token_bytes(token).first() != channel.first();
+            }
+        }
+    }
+
     /// Takes the answer's next token. That may be another than the one that was due, as a grammar lets no letter be cut in two.
     pub(crate) fn push(&mut self, model: &Model, token: u32) {
         self.closed = if self.due() == Some(token) { (self.closed + 1) % self.closing.len() } else { 0 };
+        self.is_at_channel = model.token_spelling(token) == harmony::CHANNEL.as_bytes();
         let was_thinking = self.reader.is_thinking();
         self.reader.push(model, token);
         let is_thought = was_thinking || self.reader.is_thinking();

@@ -1,6 +1,6 @@
 //! Copies of the parts that a peer holds from its user's own files, which the user may delete once every block has a holder.
 
-use super::{Checkpoint, Store, part_lock};
+use super::{Checkpoint, Store};
 use crate::{ModelError, Part};
 use rayon::prelude::*;
 use std::path::Path;
@@ -18,26 +18,19 @@ impl Checkpoint {
         self.copies.get().is_some()
     }
 
-    /// Copies, syncs and [reserves](Self::reserve) `parts`. If that fails, it gives back the room that it has taken.
-    pub fn copy(&self, parts: &[Part]) -> Result<(), ModelError> {
-        let (Some(store), Some(origin)) = (self.copies.get(), self.origin.get()) else { return Ok(()) };
-        store.reserve(parts);
-        let (old, new): (Vec<Part>, _) = parts.iter().partition(|&&part| store.path(part).exists());
-        parts.iter().try_for_each(|&part| self.copy_part(store, part)).inspect_err(|_| {
-            store.reserve(&old);
-            for part in new {
-                let path = store.path(part);
-                if let Ok(_lock) = part_lock::exclusive(&path)
-                    && origin.is_in_place(part)
-                    && self.lacking(part).is_empty()
-                {
-                    let _ = part_lock::delete(&path);
-                }
+    /// Gives back the room that a failed copy has taken for the `new` parts, and reserves only the `old` ones.
+    pub fn undo_copy(&self, old: &[Part], new: &[Part]) {
+        self.reserve(old);
+        for &part in new {
+            if let Some(spare) = self.lock_spare(part).filter(|_| self.has_original(part)) {
+                let _ = spare.delete();
             }
-        })
+        }
     }
 
-    fn copy_part(&self, store: &Store, part: Part) -> Result<(), ModelError> {
+    /// Copies and syncs `part`. After a failure, another call goes on from there.
+    pub fn copy(&self, part: Part) -> Result<(), ModelError> {
+        let Some(store) = self.copies.get() else { return Ok(()) };
         let unwritten = |source| ModelError::Write { path: store.path(part), source };
         let chunks = self.manifest.chunks(part).into_par_iter();
         let lacking: Vec<_> = chunks.filter(|&chunk| self.read_stored(store, chunk).is_none()).collect();

@@ -114,9 +114,9 @@ impl Checkpoint {
         self.store.is_some()
     }
 
-    /// Whether its own files are on a web server that the user named.
+    /// Whether its own files are on a web server that the user named. Files that have turned up on its disk since it was opened are fetched from likewise.
     pub fn is_on_the_web(&self) -> bool {
-        self.origin.get().is_some_and(|origin| origin.is_remote)
+        self.origin.get().is_some_and(|origin| origin.is_remote || self.is_fetched())
     }
 
     /// The commit at which its files are read, if they are on the Hub.
@@ -150,9 +150,9 @@ impl Checkpoint {
         self.manifest.chunks(part).into_par_iter().filter(|&chunk| self.read_chunk(chunk).is_none()).collect()
     }
 
-    /// Whether a fetch has left a file for `part`, whatever it holds.
+    /// Whether a fetch or a copy has left a file for `part`, whatever it holds.
     pub fn has_begun(&self, part: Part) -> bool {
-        self.store.as_ref().is_some_and(|store| store.path(part).exists())
+        self.store_or_copies().is_some_and(|store| store.path(part).exists())
     }
 
     /// A chunk, if this machine has it undamaged.
@@ -193,12 +193,19 @@ impl Checkpoint {
     }
 
     fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
-        let read = match (self.origin.get(), &self.store) {
-            (Some(files @ Origin { is_remote: false, .. }), _) => files.read(chunk, bytes),
-            (_, Some(store)) => store.read(chunk, bytes),
-            _ => return false,
-        };
-        read.is_ok() && self.matches(chunk, bytes)
+        self.read_from_own_files(chunk, bytes)
+            || self
+                .store_or_copies()
+                .is_some_and(|it| it.read(chunk, bytes).is_ok() && self.matches(chunk, bytes))
+    }
+
+    fn read_from_own_files(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
+        let files = self.origin.get().filter(|_| !self.is_on_the_web());
+        files.is_some_and(|files| files.read(chunk, bytes).is_ok() && self.matches(chunk, bytes))
+    }
+
+    fn store_or_copies(&self) -> Option<&Store> {
+        self.store.as_ref().or(self.copies.get())
     }
 
     fn download(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
@@ -212,7 +219,8 @@ impl Checkpoint {
         bytes: &mut [u8],
     ) -> Result<(), ModelError> {
         let part = chunk.part;
-        let Some(origin @ Origin { is_remote: true, .. }) = origin else {
+        let is_source = |it: &&Origin| it.is_remote || self.is_fetched() && it.is_in_place(part);
+        let Some(origin) = origin.filter(is_source) else {
             let own = origin.map(|origin| origin.path.clone());
             let path = own.or_else(|| self.store.as_ref().map(|store| store.path(part))).unwrap_or_default();
             return Err(ModelError::Damaged { part, path });

@@ -6,6 +6,7 @@
 use super::{Checkpoint, Chunk, Origin, part_lock};
 use crate::Part;
 use positioned_io::ReadAt;
+use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -37,7 +38,7 @@ impl Checkpoint {
     /// The blocks that could be loaded with no fetch, in order. It goes by the files' lengths, and so misses damage.
     pub fn stored_blocks(&self) -> Vec<u16> {
         let is_stored = |part: Part| match (self.origin.get(), &self.store) {
-            (Some(Origin { is_remote: false, .. }), _) => true,
+            (Some(Origin { is_remote: false, .. }), None) => true,
             (_, Some(store)) => {
                 fs::metadata(store.path(part)).is_ok_and(|file| file.len() >= self.manifest.part(part).bytes)
             }
@@ -49,14 +50,14 @@ impl Checkpoint {
 
     /// Keeps all who share the store from deleting `parts`, in place of those reserved before. It waits some seconds for any that is being deleted.
     pub fn reserve(&self, parts: &[Part]) {
-        if let Some(store) = &self.store {
+        if let Some(store) = self.store_or_copies() {
             store.reserve(parts);
         }
     }
 
-    /// The parts that fetches have left here, whole or not. The oldest come first.
+    /// The parts that fetches or copies have left here, whole or not. The oldest come first.
     pub fn fetched_parts(&self) -> Vec<Part> {
-        let Some(store) = &self.store else { return Vec::new() };
+        let Some(store) = self.store_or_copies() else { return Vec::new() };
         let mut parts = Vec::from_iter(self.manifest.parts().filter(|&part| self.has_begun(part)));
         parts
             .sort_by_cached_key(|&part| fs::metadata(store.path(part)).and_then(|file| file.modified()).ok());
@@ -65,19 +66,30 @@ impl Checkpoint {
 
     /// `None` if some process has reserved the part, or it is not in the store.
     pub fn lock_spare(&self, part: Part) -> Option<SparePart> {
-        let path = self.store.as_ref()?.path(part);
+        let path = self.store_or_copies()?.path(part);
         Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
     }
 
     /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is neither deleted nor about to be.
     pub fn read_lasting_chunk(&self, chunk: Chunk) -> Option<Vec<u8>> {
-        if self.origin.get().is_some_and(|origin| origin.is_in_place(chunk.part)) {
-            return self.read_chunk(chunk);
+        if let original @ Some(_) = self.read_original(chunk) {
+            return original;
         }
-        let store = self.store.as_ref().or(self.copies.get())?;
+        let store = self.store_or_copies()?;
         let _lock = store.lock(chunk.part).ok()?;
         store.sync(chunk.part).ok()?;
         self.read_stored(store, chunk)
+    }
+
+    /// Whether a later run would find all of `part` in the user's own files.
+    pub fn has_original(&self, part: Part) -> bool {
+        self.manifest.chunks(part).into_par_iter().all(|chunk| self.read_original(chunk).is_some())
+    }
+
+    fn read_original(&self, chunk: Chunk) -> Option<Vec<u8>> {
+        self.origin.get().filter(|origin| origin.is_in_place(chunk.part))?;
+        let mut bytes = vec![0; self.chunk_bytes(chunk)?];
+        self.read_from_own_files(chunk, &mut bytes).then_some(bytes)
     }
 }
 

@@ -133,6 +133,16 @@ impl Source for PartWeights<'_> {
         Linear::new_in(&self.arena, rows, inputs)
     }
 
+    fn large_linear(&self, stem: &str) -> Linear {
+        let Some((tensor, Encoding::Rows(format), place)) = self.find(stem, ".weight") else {
+            return self.linear(&[stem]);
+        };
+        let shape = [tensor.weights() / tensor.inputs(), tensor.inputs()];
+        Linear::read_in(&self.arena, format, shape, |it| {
+            self.read(place.start + it.start..place.start + it.end)
+        })
+    }
+
     fn vector(&self, stem: &str) -> Vec<f32> {
         let (_, encoding, place) = self.find(stem, ".weight").expect("the config lists the vector");
         let mut vector = encoding.floats(&self.read(place));

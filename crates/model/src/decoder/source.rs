@@ -84,6 +84,11 @@ pub trait Source: Sync {
     /// One linear layer, whose outputs are those of each set of rows in turn.
     fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear;
 
+    /// The embedding or the head, which may be far larger than a block.
+    fn large_linear(&self, stem: &str) -> Linear {
+        self.linear(&[stem])
+    }
+
     /// One linear layer, whose outputs are those of each matrix in turn.
     fn linear(&self, stems: &[&str]) -> Linear {
         let tables: Vec<Table> = stems.iter().map(|stem| self.table(stem)).collect();

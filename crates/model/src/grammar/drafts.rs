@@ -1,7 +1,7 @@
 //! A grammar as a drafter uses it: apart from the answer's own, and taking tokens back.
 
 use super::matchers::Request;
-use super::{Compiled, Grammar, GrammarError};
+use super::{Compiled, Grammar, GrammarError, Intent};
 use crate::draft::shared_prefix;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ impl Grammar {
             matcher,
             tokens: self.tokens[..self.begun].into(),
             begun: self.begun,
-            thwarted: None,
+            intent: Intent::default(),
         }
     }
 

@@ -50,6 +50,7 @@ impl Markup<'_> {
     pub fn tags(self, tags: &ArgumentTags) -> ArgumentTags {
         let [open, before_string, before_json, close] =
             [&tags.open, &tags.before_string, &tags.before_json, &tags.close].map(|tag| self.0.flagged(tag));
-        ArgumentTags { open, before_string, before_json, close, own_words: tags.own_words.clone() }
+        let wrapper = tags.wrapper.as_ref().map(|ends| ends.each_ref().map(|end| self.0.flagged(end)));
+        ArgumentTags { open, before_string, before_json, close, own_words: tags.own_words.clone(), wrapper }
     }
 }

@@ -5,6 +5,7 @@
 
 mod any_order;
 mod begun;
+mod custom;
 mod drafts;
 mod formats;
 mod lark;
@@ -22,9 +23,11 @@ mod terminal;
 mod tests;
 mod turn;
 
+pub use self::custom::LarkGrammar;
 pub use self::lark::GrammarError;
 use self::lark::{Markup, error};
 pub use self::mantissa::ForbiddenNumber;
+use self::mantissa::Intent;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};
@@ -60,8 +63,7 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
-    /// The number that is being written, as it was when the model was first kept from ending it.
-    thwarted: Option<String>,
+    intent: Intent,
 }
 
 /// What all answers to one request share.
@@ -140,8 +142,14 @@ impl Compilation<'_> {
         }
         let matcher = self.tenant.new_handle();
         let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thwarted: None }
-            .after(&format.begun_json)
+        Grammar {
+            compiled: Arc::new(compiled),
+            matcher,
+            tokens: Vec::new(),
+            begun: 0,
+            intent: Intent::default(),
+        }
+        .after(&format.begun_json)
     }
 
     fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
@@ -272,7 +280,7 @@ impl Clone for Grammar {
             matcher,
             tokens: self.tokens.clone(),
             begun: self.begun,
-            thwarted: self.thwarted.clone(),
+            intent: self.intent.clone(),
         }
     }
 }

@@ -170,6 +170,19 @@ fn sizes(lower: Option<&Bound>, upper: Option<&Bound>, unit: Option<i128>) -> Ve
         let last = if is_whole { last.min(MOST_MANTISSA_DIGITS - 1) } else { last };
         ways.extend((first <= last).then(|| format!(r"{}\.{}", whole(last), fraction(most_digits(0)))));
     }
+    // At the two points next to `FLOAT_POINTS`, only some digits make a float.
+    if unit.is_none() && upper.is_none() && first <= last + 1 {
+        let greatest = Bound { limit: Decimal::parse(&format!("{:e}", f64::MAX)), is_exclusive: false };
+        let digits = Digits { lower: None, upper: Some(&greatest), most: MOST_MANTISSA_DIGITS };
+        ways.extend(digits.with_point_at(1).map(|mantissa| mantissa + &exponents(last, last)));
+    }
+    if unit.is_none() && lower.is_none() && first <= last + 1 {
+        ways.push(format!(
+            r"[3-9](\.{})?{}",
+            fraction(MOST_MANTISSA_DIGITS),
+            exponents(first - 2, first - 2)
+        ));
+    }
     if lower.or(upper).is_none() && unit.is_none() {
         let long_mantissa =
             format!(r"[1-9][0-9]{{3,{MOST_MANTISSA_DIGITS}}}(\.{})?", fraction(MOST_MANTISSA_DIGITS));

@@ -58,6 +58,7 @@ impl Notation for InTags<'_> {
             others.rules.extend(rules);
         }
         let ArgumentTags { open, before_string, before_json, .. } = self.tags;
+        let mut wrapped = Vec::from_iter(strings.iter().filter_map(|strings| self.wrapped(strings)));
         let values = if self.tags.mark_strings() {
             // Under the other mark, a string has its quotes.
             let rules = Vec::from_iter(writer.value(schemas)?);
@@ -71,7 +72,7 @@ impl Notation for InTags<'_> {
         };
         let mut ways = Vec::new();
         for (before, strings, others) in values {
-            if let Some(value) = self.value(writer, strings, others)? {
+            if let Some(value) = self.value(writer, strings, std::mem::take(&mut wrapped), others)? {
                 let head = Terminal::exactly(open).then(keys.clone()).then(Terminal::exactly(before));
                 ways.push(format!("{} ({value})", writer.terminal(&head)?));
             }
@@ -93,11 +94,27 @@ impl InTags<'_> {
         }
     }
 
+    /// These `strings` in the format's wrapper, if it has one, and their closing tag.
+    fn wrapped(&self, strings: &Terminal) -> Option<Terminal> {
+        let [start, end] = self.tags.wrapper.as_ref()?;
+        let end = [end, self.tags.close.trim_end()].concat();
+        let whole = Terminal::exactly(start)
+            .then(strings.clone().but(containing(&end)))
+            .then(Terminal::exactly(&end));
+        (!whole.is_empty()).then_some(whole)
+    }
+
     /// Lark for a value and its closing tag.
-    fn value(&self, writer: &mut Writer<'_>, strings: Vec<Terminal>, others: Forms) -> Lark {
+    fn value(
+        &self,
+        writer: &mut Writer<'_>,
+        strings: Vec<Terminal>,
+        wrapped: Vec<Terminal>,
+        others: Forms,
+    ) -> Lark {
         let close = &self.tags.close;
         let (end, space) = close.split_at(close.trim_end().len());
-        let mut texts = Vec::new();
+        let mut texts = wrapped.iter().map(|it| writer.terminal(it)).collect::<Result<Vec<_>, _>>()?;
         for strings in strings {
             // Models sometimes leave out the line break before the tag.
             let ended = match strings == Terminal::any_text() {
@@ -110,6 +127,10 @@ impl InTags<'_> {
                     let hasty = (end != close.trim()).then(|| unbroken.then(Terminal::exactly(close.trim())));
                     Terminal::AnyOf([strings.then(Terminal::exactly(end))].into_iter().chain(hasty).collect())
                 }
+            };
+            let ended = match &self.tags.wrapper {
+                Some([start, _]) => ended.but(Terminal::exactly(start).then(Terminal::any_text())),
+                None => ended,
             };
             if !ended.is_empty() {
                 texts.push(writer.terminal(&ended)?);

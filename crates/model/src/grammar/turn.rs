@@ -89,9 +89,9 @@ fn body_rules(
     let openings = markup.any_of(&calls.openings());
     let open = format!("OPEN: {gap} {openings}\n");
     let body = match (json, calls.marker()) {
-        _ if chat.must_call() => format!("body: OPEN calls\n{open}"),
+        (_, Some(_)) if chat.must_call() => format!("body: OPEN calls\n{open}"),
         (Some(json), Some(_)) => format!("body: answer | OPEN calls\n{open}{json}"),
-        (Some(_), None) => {
+        (Some(_), None) if !chat.must_call() => {
             let problem =
                 "this model's tool calls are bare JSON, so it cannot choose between them and a JSON answer";
             return Err(error("response_format", problem));
@@ -101,15 +101,16 @@ fn body_rules(
                 (markup.any_of(&calls.markers()), markup.literal(&calls.open[marker.len()..]));
             format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
         }
-        (None, None) => {
+        (_, None) => {
             let [before, after] = calls.around_bare_name().map(|it| markup.any_of(&it));
             let head = |(index, name): (_, &String)| {
                 format!("HEAD_{index}: {gap} BEFORE_NAME {} AFTER_NAME\n", markup.literal(name))
             };
             let heads = String::from_iter(ending.tools.iter().enumerate().map(head));
             let first = each_tool(ending, |index, _| format!("HEAD_{index}"));
+            let or_words = if chat.must_call() { "" } else { "WORDS | " };
             format!(
-                "body: WORDS | ({first}) after_call\nBEFORE_NAME: {before}\nAFTER_NAME: {after}\n{heads}{}",
+                "body: {or_words}({first}) after_call\nBEFORE_NAME: {before}\nAFTER_NAME: {after}\n{heads}{}",
                 words(calls)
             )
         }

@@ -2,6 +2,7 @@
 
 mod keepalive;
 mod socks;
+mod this_machine;
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -42,24 +43,19 @@ pub fn agent(
     Agent::with_parts(configure(config).build(), connector, resolver)
 }
 
-/// The proxy that the environment names for the scheme of `url`. Loopback is always called directly.
+/// The proxy that the environment names for the scheme of `url`. This machine is always called directly.
 pub fn proxy_for(url: &Url) -> Option<Proxy> {
-    let is_loopback = match url.host()? {
-        Host::Domain(name) => name.trim_end_matches('.').rsplit('.').next() == Some("localhost"),
-        Host::Ipv4(ip) => ip.is_loopback() || ip.is_unspecified(),
-        Host::Ipv6(ip) => ip.to_canonical().is_loopback() || ip.is_unspecified(),
-    };
     // The library would take any scheme's variable, but it knows the wildcards of `NO_PROXY`.
     let mut exemptions = ["no_proxy", "NO_PROXY"].into_iter().flat_map(std::env::var);
-    if is_loopback
-        || exemptions.any(|list| is_exempt(url, &list))
+    if exemptions.any(|list| is_exempt(url, &list))
         || Proxy::try_from_env()?.is_no_proxy(&url.origin().ascii_serialization().parse().ok()?)
     {
         return None;
     }
     let names = [format!("{}_proxy", url.scheme()), "all_proxy".into()];
     let mut names = names.into_iter().flat_map(|name| [name.clone(), name.to_uppercase()]);
-    names.find_map(|name| Proxy::new(&std::env::var(name).ok()?).ok())
+    let proxy = names.find_map(|name| Proxy::new(&std::env::var(name).ok()?).ok())?;
+    (!this_machine::is_this_machine(url.host()?)).then_some(proxy)
 }
 
 /// Whether `list` has the host of `url`, a domain above it, or a network that it is in, as curl reads `no_proxy`.

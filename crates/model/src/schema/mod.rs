@@ -7,6 +7,7 @@ mod follows;
 
 pub use bounds::{Bound, Bounds};
 use indexmap::{IndexMap, IndexSet};
+use percent_encoding::percent_decode_str;
 use regex::{Regex, RegexBuilder};
 use serde_json::Value;
 use std::collections::HashMap;
@@ -90,7 +91,8 @@ impl<'a> Schema<'a> {
     fn target(&mut self, schema: &Value) -> Result<Option<&'a Value>, TooLarge> {
         let Some(reference) = schema["$ref"].as_str() else { return Ok(None) };
         let fragment = reference.strip_prefix('#').map(|path| if path == "/" { "" } else { path });
-        if let Some(target) = fragment.and_then(|path| self.root.pointer(path)) {
+        let decoded = |path| self.root.pointer(&percent_decode_str(path).decode_utf8_lossy());
+        if let Some(target) = fragment.and_then(|path| decoded(path).or_else(|| self.root.pointer(path))) {
             return Ok(Some(target));
         }
         let mut unseen = vec![self.root];
@@ -180,9 +182,17 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII.
+/// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII. There `&&`, `--` and `~~` also
+/// combine classes, which they may here only if a class follows.
 pub fn in_rust(pattern: &str) -> String {
-    llguidance::regex_to_lark(pattern, "dw")
+    let (mut plain, mut previous) = (String::new(), None);
+    for (at, letter) in pattern.char_indices() {
+        let is_before_class = || ["[", r"\p", r"\P"].iter().any(|it| pattern[at + 1..].starts_with(it));
+        let is_doubled = previous == Some(letter) && "&-~".contains(letter) && !is_before_class();
+        plain.extend(is_doubled.then_some('\\').into_iter().chain([letter]));
+        previous = (previous != Some('\\') && !is_doubled).then_some(letter);
+    }
+    llguidance::regex_to_lark(&plain, "dw")
 }
 
 fn type_of(value: &Value) -> &'static str {
@@ -202,7 +212,11 @@ fn allows(schema: &Value, name: &str) -> bool {
         listed == name || listed == "number" && name == "integer" || TYPES.iter().all(|known| listed != known)
     };
     let listed = &schema["type"];
-    schema != false && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
+    // zod writes this for a value that is left out.
+    let is_nothing = schema["not"] == true || schema["not"].as_object().is_some_and(|not| not.is_empty());
+    schema != false
+        && !is_nothing
+        && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
 }
 
 fn list(json: &Value) -> &[Value] {

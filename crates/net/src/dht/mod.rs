@@ -8,6 +8,7 @@ mod serve;
 pub mod signed;
 pub mod store;
 mod table;
+mod unwritten;
 mod wary;
 
 use std::collections::{HashMap, VecDeque};
@@ -26,6 +27,7 @@ pub use serve::{Closer, Message, Server};
 use signed::Signed;
 use store::{Adverts, Duty, Replica, Store};
 use table::{Table, finish};
+use unwritten::Unwritten;
 pub use wary::Kademlia;
 
 use crate::address::{multiaddr, peer_id};
@@ -60,6 +62,7 @@ pub struct Dht {
     model: ModelInfo,
     table: Table,
     queries: HashMap<QueryId, Query>,
+    unwritten: Unwritten,
     lag: Duration,
     /// Writes, each with the time at which it is to show.
     delayed: VecDeque<(Instant, DhtKey, Signed)>,
@@ -90,7 +93,10 @@ enum Purpose {
         dht_key: DhtKey,
         advert: Arc<Advert>,
     },
-    Write,
+    Write {
+        dht_key: DhtKey,
+        version: u64,
+    },
 }
 
 impl Dht {
@@ -102,6 +108,7 @@ impl Dht {
             model: options.model.info().clone(),
             table: Table::new(kademlia, own, &seeds),
             queries: HashMap::new(),
+            unwritten: Unwritten::default(),
             lag: options.edge.as_ref().map_or(Duration::ZERO, |edge| edge.dht_lag()),
             delayed: VecDeque::new(),
             joined: false,
@@ -134,6 +141,17 @@ impl Dht {
         if dht_key.shard.contains(self.identity.id()) {
             self.store(kademlia, dht_key, Signed::new(&self.identity, advert.clone()));
         }
+        self.unwritten.on_announced(Instant::now(), dht_key, advert.clone());
+        self.locate(kademlia, dht_key, advert);
+    }
+
+    fn repeat_unwritten(&mut self, kademlia: &mut Kademlia) {
+        for (dht_key, advert) in self.unwritten.take_due(Instant::now()) {
+            self.locate(kademlia, dht_key, advert);
+        }
+    }
+
+    fn locate(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, advert: Arc<Advert>) {
         for query in self.queries.values_mut() {
             if let Purpose::Locate { dht_key: located, advert: waiting } = &mut query.purpose
                 && *located == dht_key
@@ -147,7 +165,9 @@ impl Dht {
     }
 
     pub fn is_announcing(&self) -> bool {
-        self.queries.values().any(|query| matches!(query.purpose, Purpose::Locate { .. } | Purpose::Write))
+        self.queries
+            .values()
+            .any(|query| matches!(query.purpose, Purpose::Locate { .. } | Purpose::Write { .. }))
     }
 
     #[cfg(test)]
@@ -157,6 +177,8 @@ impl Dht {
 
     pub fn on_hello(&mut self, kademlia: &mut Kademlia, node: NodeId, listens: SocketAddr) {
         self.table.add(kademlia, peer_id(node), multiaddr(listens));
+        self.unwritten.on_hello();
+        self.repeat_unwritten(kademlia);
     }
 
     pub fn on_dial_failed(&mut self, kademlia: &mut Kademlia, peer: &PeerId) {
@@ -328,11 +350,16 @@ impl Dht {
                 self.review_duties(kademlia);
             }
             (Purpose::Locate { dht_key, advert }, QueryResult::GetClosestPeers(Ok(found))) => {
+                let purpose = Purpose::Write { dht_key, version: advert.version };
                 // It is dated only now, since the nodes that were just dialed may have put this node's date right.
                 let signed = Signed::new(&self.identity, advert);
                 let record = Record::new(kademlia.store_mut().key(dht_key), signed.bytes.to_vec());
                 let replicas = found.peers.into_iter().map(|replica| replica.peer_id);
-                self.track(kademlia.put_record_to(record, replicas, Quorum::All), Purpose::Write);
+                self.track(kademlia.put_record_to(record, replicas, Quorum::All), purpose);
+            }
+            (Purpose::Write { dht_key, version }, _) => {
+                self.unwritten.on_tried(dht_key, version, stats.num_successes() > 0);
+                self.repeat_unwritten(kademlia);
             }
             (Purpose::Read { dht_key, asked: true, adverts, answers }, _) => {
                 let adverts: Vec<_> =

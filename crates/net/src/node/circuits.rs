@@ -8,20 +8,26 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
+use crate::JoinAddress;
 use crate::address::{socket_of, source_of};
 use crate::dht::Dht;
-use crate::reach::{CircuitsEvent, start_detours};
+use crate::reach::{AddressWatch, CircuitsEvent, is_private_ip, start_detours};
 use crate::transport::is_dialer;
 use crate::wire::HEARTBEAT_EVERY;
 
+/// A peer that finds no relay tries the spare ports of so many acquaintances too.
+const MOST_SPARES: usize = 8;
+
 /// A peer that announces loopback only because the nodes that it joined by were there.
 pub struct OnLoopback {
+    pub socket: SocketAddr,
     pub guests: usize,
 }
 
 impl<M: Machine> Node<M> {
     pub(super) fn on_connected(&mut self, node: NodeId, connection: ConnectionId, endpoint: &ConnectedPoint) {
         let (dialed, remote) = (is_dialer(endpoint), endpoint.get_remote_address());
+        self.reach.home_dials.end(connection);
         self.strangers.meet(socket_of(remote));
         self.wire.on_connected(node, source_of(remote), connection, dialed, socket_of(remote));
         let new_sockets = &self.swarm.behaviour().opener.new_sockets;
@@ -36,6 +42,9 @@ impl<M: Machine> Node<M> {
 
     /// A connection has ended or was never made.
     pub(super) fn on_ended(&mut self, connection: ConnectionId) {
+        if let Some((relayed_peer, relay)) = self.reach.home_dials.end(connection) {
+            self.dial_through(relayed_peer, relay, None);
+        }
         let Some((relay, wanted)) = self.reach.on_ended(connection) else { return };
         for relayed_peer in wanted {
             if self.wire.waits_for(relayed_peer) {
@@ -52,9 +61,12 @@ impl<M: Machine> Node<M> {
         self.reach.on_reply(reply);
     }
 
-    pub(super) fn dial_through(&mut self, relayed_peer: NodeId, relay: Contact) {
+    pub(super) fn dial_through(&mut self, relayed_peer: NodeId, relay: Contact, home: Option<SocketAddr>) {
         if !self.wire.waits_for(relayed_peer) {
             return;
+        }
+        if let Some(home) = home {
+            self.reach.dial_home(&mut self.swarm, relayed_peer, &relay, home);
         }
         self.reach.dial(&mut self.swarm, relayed_peer, relay);
         self.swarm_source.wake();
@@ -88,17 +100,32 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    /// Other machines can call a `node` that `listens` beyond loopback. They must then reach this peer too, so it takes a relay.
-    pub(super) fn follow_beyond_loopback(&mut self, node: NodeId, listens: SocketAddr) {
+    /// Those who call a `node` where it `listens` must reach this peer too. So it takes a relay if that is beyond loopback and the peer
+    /// is not, or if the peer has joined by that node behind one router, where the call back has shown nothing.
+    pub(super) fn follow_beyond_home(&mut self, node: NodeId, listens: SocketAddr) {
         if listens.ip().is_loopback() {
             return;
         }
-        self.reach.on_listens_outside(node, listens);
-        let Some(OnLoopback { guests }) = self.on_loopback.take() else { return };
+        let mut joined_at =
+            self.joined_by.iter().filter(|it| it.0.id == node).filter_map(|it| it.0.address.0.parse().ok());
+        let is_inside = |at: &SocketAddr| {
+            at.ip().is_loopback()
+                || is_private_ip(at.ip()) && at.ip() != listens.ip() && self.wire.is_connected_at(node, *at)
+        };
+        if let Some(inside) = joined_at.find(is_inside) {
+            self.reach.add_housemate(node, inside, listens);
+            let home = self.address_watch.as_ref().and_then(AddressWatch::found_at_home);
+            if let Some(home) =
+                home.filter(|_| !inside.ip().is_loopback() && self.reach.relayed_peer().is_none())
+            {
+                self.reach.set_home(home);
+            }
+        }
+        let Some(OnLoopback { socket, guests }) = self.on_loopback.take() else { return };
         start_detours(&mut self.swarm, guests);
         self.swarm.behaviour_mut().inbound_limit.refuses_other_machines = true;
         self.reach.lacks_port = true;
-        self.reach.set_reachable(false);
+        self.reach.set_home(socket);
         self.wire.on_own_move(None);
         self.with_dht(Dht::join);
     }
@@ -125,10 +152,15 @@ impl<M: Machine> Node<M> {
     pub(super) fn heartbeat(&mut self, now: Instant) {
         self.last_heartbeat = now;
         self.wire.heartbeat();
+        for (relayed_peer, relay) in self.reach.home_dials.take_late() {
+            self.dial_through(relayed_peer, relay, None);
+        }
+        let lost = self.acquaintances.iter().take(if self.reach.lacks_relay() { MOST_SPARES } else { 0 });
+        let spares = Vec::from_iter(lost.filter_map(JoinAddress::on_spare_port));
         self.reach.on_heartbeat(
             &mut self.swarm,
             &mut self.wire,
-            self.acquaintances.iter().chain(&self.joined_by),
+            self.acquaintances.iter().chain(&self.joined_by).chain(&spares),
         );
         self.swarm_source.wake();
     }

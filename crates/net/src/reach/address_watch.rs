@@ -5,7 +5,7 @@
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
 //!
 //! A peer that has started before its network has only loopback to announce, and takes the first address that its machine gets.
-//! So does a founder that has only a bridge for containers.
+//! So does a founder that has only a bridge for containers. A founder also takes a wider address, if that leaves nobody behind.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::interfaces::is_inward;
+use super::interfaces::{is_inward, is_tunnelled, share_an_interface};
 use super::probe::{Verdict, is_heard, is_own, is_private_ip, verdict};
 use crate::{JoinAddress, NodeOptions};
 
@@ -51,6 +51,8 @@ pub struct AddressWatch {
     is_seen_elsewhere: Option<bool>,
     /// Whether a call has ever come from an address of the internet. None does behind a proxy such as Docker's.
     sees_outside_callers: bool,
+    /// Whether another machine has ever called.
+    has_company: bool,
     /// Where its owner has just said that it is.
     told: Option<SocketAddr>,
     /// The address that has just come, to a machine that had none.
@@ -97,6 +99,7 @@ impl AddressWatch {
             was_called: false,
             is_seen_elsewhere: None,
             sees_outside_callers: false,
+            has_company: false,
             told: None,
             first: None,
             doubt: None,
@@ -110,11 +113,27 @@ impl AddressWatch {
         // Any other peer is on a bridge because its swarm has reached it there.
         let is_founder = self.options.is_founder();
         let reach = |at: SocketAddr| (scope(at.ip()), !(is_founder && is_inward(at.ip())));
-        let had_none = !self.is_given && self.announced.is_some_and(|old| reach(old) < reach(at));
-        if had_none && self.first.is_none_or(|first| reach(first) < reach(at)) {
+        let best = self.first.or(self.announced).filter(|_| !self.is_given);
+        if best.is_some_and(|old| {
+            reach(old) < reach(at)
+                || is_founder && reach(old) == reach(at) && self.is_wider(at.ip(), old.ip())
+        }) {
             self.first = Some(at);
         }
         self.on_interfaces_changed();
+    }
+
+    /// Friends who have come over a VPN or a switch may have no other way to the founder.
+    fn is_wider(&self, new: IpAddr, old: IpAddr) -> bool {
+        // Only a founder on `[::]` has addresses of both versions, and she has asked for IPv6.
+        let [from, to] = [old, new].map(|ip| [!is_private_ip(ip), !is_tunnelled(ip), ip.is_ipv6()]);
+        let is_alone = !self.has_company && self.options.join.is_empty();
+        let keeps_friends = if new.is_ipv6() == old.is_ipv6() {
+            is_alone || share_an_interface(old, new)
+        } else {
+            !self.has_company
+        };
+        keeps_friends && from != to && from.iter().zip(&to).all(|(from, to)| from <= to)
     }
 
     pub fn on_interfaces_changed(&mut self) {
@@ -122,6 +141,14 @@ impl AddressWatch {
         self.probes.clear();
         (self.doubt, self.rest) = (Some(Doubt::InterfacesChanged), CALL_WAIT);
         self.has_moved |= !is_local(self.bound);
+    }
+
+    /// What it announces, if that is a private address of its own machine, at which some node has reached it.
+    pub fn found_at_home(&self) -> Option<SocketAddr> {
+        let is_found = !self.is_given && !self.options.is_founder();
+        self.announced.filter(|&at| {
+            is_found && is_private_ip(at.ip()) && scope(at.ip()) == Scope::Network && is_local(at)
+        })
     }
 
     pub fn set_join(&mut self, join: &[JoinAddress]) {
@@ -132,9 +159,12 @@ impl AddressWatch {
         self.doubt.get_or_insert_with(|| Doubt::ConnectionBroke(self.rested.max(Instant::now() + CALL_WAIT)));
     }
 
-    /// Its owner is believed without a probe.
+    /// Its owner is believed without a probe. Port 0 leaves the port as it is.
     pub fn on_told(&mut self, at: SocketAddr) {
-        self.told = Some(at);
+        if at.port() != 0 {
+            self.bound.set_port(at.port());
+        }
+        self.told = Some((at.ip(), self.bound.port()).into());
     }
 
     /// A call from this machine, as the peer's own client makes, says nothing of whether others can dial it. Nor does one from
@@ -143,6 +173,7 @@ impl AddressWatch {
         if from.ip().to_canonical().is_loopback() || from.ip() == to.ip() {
             return;
         }
+        self.has_company |= !is_inward(to.ip());
         if !is_private_ip(from.ip()) {
             self.sees_outside_callers = true;
         } else if self.was_public && self.sees_outside_callers {
@@ -160,8 +191,11 @@ impl AddressWatch {
     ) -> Poll<Move> {
         if let to @ Some(at) = self.first {
             let from = self.announced;
-            *self =
-                AddressWatch { told: self.told, ..AddressWatch::new(self.options.clone(), at, at, false) };
+            *self = AddressWatch {
+                told: self.told,
+                has_company: self.has_company,
+                ..AddressWatch::new(self.options.clone(), at, at, false)
+            };
             self.on_interfaces_changed();
             return Poll::Ready(Move { from, to });
         }

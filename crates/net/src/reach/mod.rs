@@ -9,6 +9,7 @@ mod behaviours;
 mod boxed;
 mod call_back;
 mod gate;
+mod home_dials;
 mod interfaces;
 mod links;
 mod probe;
@@ -22,6 +23,7 @@ pub use address_watch::{AddressWatch, Move, Scope, scope};
 pub use behaviours::{Circuits, CircuitsEvent, Relaying};
 use gate::Admits;
 pub use gate::Gate;
+use home_dials::HomeDials;
 pub use interfaces::is_inward;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
@@ -52,6 +54,7 @@ const DETOUR_AFTER: Duration = Duration::from_secs(1);
 const MOST_TIMED_OUT: usize = 16;
 
 /// Whether and how other nodes can dial this one.
+#[allow(clippy::large_enum_variant, reason = "a node has only one")]
 pub enum Reachability {
     Reachable,
     RelayedPeer(RelayedPeer),
@@ -68,6 +71,7 @@ pub struct Reach {
     relays: FxHashMap<ConnectionId, Relay>,
     /// The circuits that it has dialed or is dialing, and to whom.
     circuits: FxHashMap<ConnectionId, Dialed>,
+    pub home_dials: HomeDials,
     links: Links,
     /// The relays to which the latest dial from the listening port has timed out, the latest first.
     timed_out: VecDeque<NodeId>,
@@ -77,8 +81,13 @@ pub struct Reach {
     neighbours: Vec<Contact>,
     /// Whether it was a relayed peer with no relay at the last heartbeat.
     was_alone: bool,
-    /// Where other machines dial those neighbours that they can.
-    outside: FxHashMap<NodeId, SocketAddr>,
+    /// Those of the nodes that it joined by which it calls at home, and others elsewhere.
+    housemates: FxHashMap<NodeId, Housemate>,
+}
+
+struct Housemate {
+    inside: SocketAddr,
+    outside: SocketAddr,
 }
 
 struct Relay {
@@ -117,7 +126,7 @@ impl Reach {
         let is_near = |at: SocketAddr| at.ip().is_loopback();
         let neighbours = joined_by.iter().map(|node| node.0.clone());
         let neighbours = neighbours.filter(|node| node.address.0.parse().is_ok_and(is_near)).collect();
-        let (relays, circuits, links, timed_out, outside) = Default::default();
+        let (relays, circuits, links, timed_out, housemates) = Default::default();
         Reach {
             reachability,
             key,
@@ -128,7 +137,8 @@ impl Reach {
             lacks_port: false,
             neighbours,
             was_alone: false,
-            outside,
+            housemates,
+            home_dials: HomeDials::default(),
         }
     }
 
@@ -141,7 +151,9 @@ impl Reach {
 
     /// Whether [`Reach::on_heartbeat`] has anything to do.
     pub fn is_active(&self) -> bool {
-        matches!(self.reachability, Reachability::RelayedPeer(_)) || !self.relays.is_empty()
+        matches!(self.reachability, Reachability::RelayedPeer(_))
+            || !self.relays.is_empty()
+            || !self.home_dials.is_empty()
     }
 
     /// A peer has lost its address, or has one again.
@@ -153,11 +165,15 @@ impl Reach {
         };
     }
 
-    /// `node` has said that it is dialed `at` an address beyond loopback.
-    pub fn on_listens_outside(&mut self, node: NodeId, at: SocketAddr) {
-        if self.neighbours.iter().any(|neighbour| neighbour.id == node) {
-            self.outside.insert(node, at);
-        }
+    /// A peer has found that only its own machine or network can dial it, at `home`.
+    pub fn set_home(&mut self, home: SocketAddr) {
+        self.set_reachable(false);
+        self.relayed_peer().expect("it has just become one").home = Some(home);
+    }
+
+    /// `node`, which this one joined by and calls at `inside`, has said that others dial it at `outside`.
+    pub fn add_housemate(&mut self, node: NodeId, inside: SocketAddr, outside: SocketAddr) {
+        self.housemates.insert(node, Housemate { inside, outside });
     }
 
     pub fn is_client(&self) -> bool {
@@ -169,14 +185,35 @@ impl Reach {
     }
 
     pub fn is_dialing(&self, relayed_peer: NodeId) -> bool {
-        self.relays.values().any(|relay| relay.wanted.contains(&relayed_peer))
+        self.home_dials.has(relayed_peer)
+            || self.relays.values().any(|relay| relay.wanted.contains(&relayed_peer))
             || self.circuits.values().any(|dialed| dialed.relayed_peer == relayed_peer && !dialed.is_open)
+    }
+
+    /// Dials `relayed_peer` at its `home`, unless it is being dialed. If that is likely to be this node's too, its `relay` waits a moment.
+    pub fn dial_home(
+        &mut self,
+        swarm: &mut Swarm<Behaviour>,
+        relayed_peer: NodeId,
+        relay: &Contact,
+        home: SocketAddr,
+    ) {
+        let dial = dial(relayed_peer, multiaddr(home));
+        let connection = dial.connection_id();
+        if !self.is_dialing(relayed_peer) && swarm.dial(dial).is_ok() {
+            let is_likely = home.ip().is_loopback() || self.housemates.contains_key(&relay.id);
+            self.home_dials.add(relayed_peer, connection, is_likely.then(|| relay.clone()));
+        }
     }
 
     /// Dials `relayed_peer` through `relay`, unless that is under way.
     pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: Contact) {
+        if self.home_dials.defers(relayed_peer, &relay) {
+            return;
+        }
         // Not every router lets a machine call its own outside address.
-        let relay = self.neighbours.iter().find(|it| it.id == relay.id).cloned().unwrap_or(relay);
+        let inside = self.housemates.get(&relay.id).map(|it| JoinAddress::new(relay.id, it.inside).0);
+        let relay = self.neighbours.iter().find(|it| it.id == relay.id).cloned().or(inside).unwrap_or(relay);
         self.open_port(swarm, relay.clone());
         let Some(connection) = self.connect(swarm, relay) else { return };
         let relay = self.relays.get_mut(&connection).expect("just connected");
@@ -226,7 +263,7 @@ impl Reach {
         }
     }
 
-    fn lacks_relay(&self) -> bool {
+    pub fn lacks_relay(&self) -> bool {
         matches!(&self.reachability, Reachability::RelayedPeer(it) if it.lacks_relay(Instant::now()))
     }
 
@@ -288,6 +325,12 @@ impl Reach {
             relayed_peer.reservation.take_if(|reservation| reservation.connection == connection);
         }
         let relay = self.relays.remove(&connection)?;
+        if relay.usable_from.is_none() {
+            // Either may have left the house. If not, its next hello says so.
+            self.housemates.retain(|_, it| {
+                it.inside.ip().is_loopback() || relay.contact.address.0.parse() != Ok(it.inside)
+            });
+        }
         if relay.port == Port::Listening
             && relay.usable_from.is_none()
             && relay.dialed.elapsed() >= LATE_IN_A_DIAL
@@ -348,6 +391,14 @@ impl Reach {
         let due = relayed_peer.poll(Instant::now(), *swarm.local_peer_id(), self.key);
         let Some(Reservation { relay, connection, .. }) = &relayed_peer.reservation else {
             let untried = knows.filter(|known| self.relays.values().all(|relay| relay.contact != known.0));
+            // Nobody elsewhere could dial a relay that is itself known only at home.
+            let is_in_a_house = relayed_peer.home.is_some_and(|home| !home.ip().is_loopback());
+            let is_public = |known: &JoinAddress| {
+                known.0.address.0.parse().is_ok_and(|at: SocketAddr| !is_private_ip(at.ip()))
+            };
+            let untried = untried.filter(|known| {
+                !is_in_a_house || is_public(known) || self.housemates.contains_key(&known.0.id)
+            });
             for candidate in untried.sample(&mut rand::rng(), RELAY_CANDIDATES) {
                 self.connect(swarm, candidate.0.clone());
             }
@@ -466,8 +517,8 @@ impl Reach {
             swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(contact.id), connection);
             let reservation = Reservation::new(contact.clone(), connection, asked);
             let reservation = relayed_peer.reservation.insert(reservation);
-            if let Some(&at) = self.outside.get(&contact.id) {
-                reservation.address = through(&JoinAddress::new(contact.id, at).0);
+            if let Some(housemate) = self.housemates.get(&contact.id) {
+                reservation.address = through(&JoinAddress::new(contact.id, housemate.outside).0);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The state of a peer that cannot be dialed: its reservation at a relay, and what its advert says about the relay.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use libp2p::PeerId;
@@ -8,7 +9,7 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::{Address, Circuit, Contact, NodeId};
 use tokio::sync::oneshot;
 
-use crate::address::{node_id, through};
+use crate::address::{node_id, through, with_home};
 use crate::call::Call;
 use crate::circuit::RESERVATION_LASTS;
 use crate::settings::DIAL_TIMEOUT;
@@ -36,6 +37,8 @@ const NOTABLE_PERCENT: u8 = 20;
 
 pub struct RelayedPeer {
     pub reservation: Option<Reservation>,
+    /// Where its own machine or network can dial it, if it was dialed there before it took a relay.
+    pub home: Option<SocketAddr>,
     /// The share of activations that come through the relay. Until some have come, all are assumed to.
     relayed_share: f32,
     told: Option<Circuit>,
@@ -110,6 +113,7 @@ impl RelayedPeer {
     pub fn new() -> RelayedPeer {
         RelayedPeer {
             reservation: None,
+            home: None,
             relayed_share: 1.0,
             told: None,
             failed: VecDeque::new(),
@@ -122,8 +126,9 @@ impl RelayedPeer {
         if self.reservation.as_ref().is_some_and(|reservation| reservation.round_trip.is_some()) {
             self.had_relay = Some(now);
         } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() {
+            let from = if self.home.is_some() { " elsewhere" } else { "" };
             tracing::warn!(
-                "nobody can reach this peer but over the links that it has: it cannot be dialed, and no peer that can has room \
+                "nobody{from} can reach this peer but over the links that it has: it cannot be dialed, and no peer that can has room \
                  to relay for it. It keeps looking; give --port-mapping, or forward a port on your router and give it to --listen"
             );
         }
@@ -173,9 +178,12 @@ impl RelayedPeer {
             (f32::from(told.relayed_percent) - self.relayed_share * 100.0).abs()
                 > 0.75 * f32::from(NOTABLE_PERCENT)
         };
-        self.told
-            .is_none_or(is_off)
-            .then(|| (address.clone(), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+        self.told.is_none_or(is_off).then(|| {
+            (
+                self.home.map_or_else(|| address.clone(), |home| with_home(address, home)),
+                *self.told.insert(Circuit { round_trip_ms, relayed_percent }),
+            )
+        })
     }
 }
 

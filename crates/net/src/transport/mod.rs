@@ -12,6 +12,7 @@ mod queue;
 #[cfg(target_os = "linux")]
 mod slow_start;
 mod socket;
+mod staggered;
 #[cfg(test)]
 pub mod stranger;
 #[cfg(test)]

@@ -9,6 +9,7 @@ use libp2p::{Transport, tcp};
 pub(super) use self::linux::set_user_timeout;
 #[cfg(target_os = "linux")]
 use super::slow_start::Stream;
+use super::staggered::Staggered;
 use crate::open_files;
 
 #[cfg(not(target_os = "linux"))]
@@ -16,7 +17,7 @@ type Stream = TcpStream;
 
 /// Sockets that send at once, buffer little, and recover quickly from a cut.
 pub fn sockets() -> Boxed<Stream> {
-    let sockets = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
+    let sockets = Staggered(tcp::tokio::Transport::new(tcp::Config::new().nodelay(true)));
     let prepare = |socket: TcpStream, endpoint: ConnectedPoint| {
         if endpoint.is_dialer()
             && let (Ok(own), Ok(remote)) = (socket.0.local_addr(), socket.0.peer_addr())

@@ -53,3 +53,23 @@ async fn long_streams_pass_both_ways_whoever_dials() {
         tokio::time::timeout(Duration::from_secs(60), both).await.unwrap();
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_dial_gets_through_a_link_that_is_up_only_between_two_of_tcp_s_syns() {
+    use libp2p::core::transport::{DialOpts, PortUse};
+    use nix::libc::{BPF_K, BPF_RET};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let link = socket2::SockRef::from(&listener);
+    let cut = || link.attach_filter(&[socket2::SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, 0)]).unwrap();
+    cut();
+    let options = DialOpts { role: libp2p::core::Endpoint::Dialer, port_use: PortUse::New };
+    let address = crate::address::multiaddr(listener.local_addr().unwrap());
+    let dial = tokio::spawn(socket::sockets().dial(address, options).unwrap());
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+    link.detach_filter().unwrap();
+    tokio::time::sleep(Duration::from_millis(700)).await;
+    cut();
+    tokio::time::timeout(DIAL_TIMEOUT, dial).await.expect("the dial has missed its chance").unwrap().unwrap();
+}

@@ -90,12 +90,7 @@ impl Fetcher {
         self.making_room_for = Some(Arc::new(span.into()));
         let parts = self.checkpoint().parts_for(span.blocks());
         if self.checkpoint().keeps_copies() {
-            if let Err(error) = self.off_thread(move |fetcher| fetcher.checkpoint().copy(&parts)).await? {
-                tracing::warn!(
-                    "keep the model's own files, since this peer has no copy of blocks {span}: {error}"
-                );
-            }
-            return Ok(());
+            return self.copy(span, parts).await;
         }
         let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
         // Each part's sync finds only its own failed writes, so a failure does not end the round.
@@ -106,6 +101,31 @@ impl Fetcher {
             Err(error) if fetched_bytes == 0 && is_read_only(&error) => Ok(()),
             synced => Ok(synced?),
         }
+    }
+
+    /// Older copies make way, if the user's files still have them. A peer can serve without copies, so it waits for no other node's proof.
+    async fn copy(&self, span: Span, parts: Vec<Part>) -> Result<(), NetError> {
+        let present = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
+        let (old, new): (Vec<Part>, Vec<Part>) = parts.iter().partition(|part| present.contains(part));
+        let others = Vec::from_iter(present.into_iter().filter(|part| !parts.contains(part)));
+        let mut left = VecDeque::from(parts.clone());
+        self.off_thread(move |fetcher| fetcher.checkpoint().reserve(&parts)).await?;
+        let error = loop {
+            let Some(&part) = left.front() else { return Ok(()) };
+            let Err(error) = self.off_thread(move |fetcher| fetcher.checkpoint().copy(part)).await? else {
+                left.pop_front();
+                continue;
+            };
+            if !is_full(&error)
+                || !matches!(make_room(&self.node, others.clone(), Vec::new()).await, Ok(Room::Made))
+            {
+                break error;
+            }
+            sleep(READERS_GRACE).await;
+        };
+        self.off_thread(move |fetcher| fetcher.checkpoint().undo_copy(&old, &new)).await?;
+        tracing::warn!("keep the model's own files, since this peer has no copy of blocks {span}: {error}");
+        Ok(())
     }
 
     /// Gives the number of bytes that were lacking.

@@ -25,15 +25,16 @@ pub enum Room {
     },
 }
 
-/// Deletes the first of `parts` that no process needs, and that the web server or one of `sources` can give.
+/// Deletes the first of `parts` that no process needs, and that the user's files, the web server or one of `sources` can give.
 pub async fn make_room(node: &NodeOptions, parts: Vec<Part>, mut sources: Vec<Contact>) -> io::Result<Room> {
     let kept = parts.first().copied();
     for part in parts {
         let Some(spare) = on_disk(node, move |it| it.lock_spare(part).map(Arc::new)).await? else { continue };
         let chunks = spare.chunks.clone();
-        let is_on_the_web =
-            on_disk(node, move |it| chunks.into_iter().all(|chunk| it.download_chunk(chunk).is_ok()));
-        let has_copy = is_on_the_web.await? || is_elsewhere(node, &spare, &mut sources).await;
+        let is_at_origin = on_disk(node, move |it| {
+            it.has_original(part) || chunks.into_iter().all(|chunk| it.download_chunk(chunk).is_ok())
+        });
+        let has_copy = is_at_origin.await? || is_elsewhere(node, &spare, &mut sources).await;
         if has_copy && spawn_blocking(move || spare.delete()).await?.is_ok() {
             tracing::warn!("the disk is full; deleted {part}, which can be fetched again");
             return Ok(Room::Made);

@@ -52,7 +52,7 @@ pub struct Channel {
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
     /// Where the other side is. `None` for a circuit.
-    remote: Option<SocketAddr>,
+    pub remote: Option<SocketAddr>,
     /// How many heartbeats have been sent since any frame came in. `None` if the channel has no heartbeat.
     missed_heartbeats: Option<u8>,
     /// Until the other side has sent a heartbeat, no frame but its hello counts as an answer to one.

@@ -2,6 +2,7 @@
 //! direct connection without reordering messages.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use libp2p::swarm::ConnectionId;
@@ -64,6 +65,10 @@ impl Wire {
             .get(&node)
             .and_then(|open| open.first())
             .is_some_and(|first| self.channels[first].is_circuit())
+    }
+
+    pub fn is_connected_at(&self, node: NodeId, socket: SocketAddr) -> bool {
+        self.open.get(&node).into_iter().flatten().any(|open| self.channels[open].remote == Some(socket))
     }
 
     /// Closes the circuits to `node`, now that both sides have the `direct` connection. To keep messages in order,

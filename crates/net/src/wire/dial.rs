@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Outbox, Wire, WireEvent};
-use crate::address::{circuit_relay, dialable, multiaddr, peer_id};
+use crate::address::{circuit_relay, dialable, home_of, multiaddr, peer_id};
 use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
 
 /// The messages for one node, in order.
@@ -131,7 +131,7 @@ impl Wire {
         let untried = direct.filter(|address| !self.dialing.get(&to).is_some_and(|it| it.tries(address)));
         let attempt = untried.and_then(|address| self.dial(swarm, to, address, cause));
         if let Some(relay) = relay {
-            self.events.push_back(WireEvent::Wanted(to, relay.0));
+            self.events.push_back(WireEvent::Wanted(to, relay.0, address.and_then(home_of)));
         } else if is_new && attempt.is_none() {
             return false;
         }

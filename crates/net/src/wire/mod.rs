@@ -49,8 +49,10 @@ pub enum WireEvent {
     Listens(NodeId, SocketAddr),
     Message(NodeId, SourceIp, Message),
     Lost(NodeId),
-    /// Messages wait for a relayed peer, which has to be dialed through this relay.
-    Wanted(NodeId, Contact),
+    /// The loss just before was a time-out's or a relay's doing, so the node may still be running.
+    OutOfReach(NodeId),
+    /// Messages wait for a relayed peer, which has to be dialed through this relay, unless it answers at its home.
+    Wanted(NodeId, Contact, Option<SocketAddr>),
     /// A heartbeat has said at which address the other side sees this node.
     Seen(ConnectionId, SocketAddr),
     /// A client has been greeted by a node that has not shown itself to be on this machine.
@@ -388,6 +390,9 @@ impl Wire {
         self.events.push_back(WireEvent::Broken(connection));
         if channel.is_loss_reported() {
             self.events.push_back(WireEvent::Lost(channel.node));
+            if channel.is_circuit() || error.kind() == io::ErrorKind::TimedOut {
+                self.events.push_back(WireEvent::OutOfReach(channel.node));
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! Connections that have fallen silent, in a cut or because a router has a new address. Nothing resets them.
 //!
 //! Such a connection stays in use, since the way may open again or be the only one. But its node is dialed beside it, and the
-//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds.
+//! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds. For a client it is
+//! silent until both ways work: each side's TCP backs off by itself, and may hold a question or its answer back for another second.
 
 use std::io;
 use std::net::SocketAddr;
@@ -13,7 +14,7 @@ use relay_protocol::{Address, Message, NodeId, Time};
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Wire, WireEvent};
-use crate::address::circuit_relay;
+use crate::address::{circuit_relay, home_of};
 use crate::settings::{DIAL_TIMEOUT, FAR, SILENCE};
 use crate::transport::{Acknowledged, Descriptor};
 use crate::{Repeats, is_repeated};
@@ -48,6 +49,8 @@ struct Beside {
     is_faster: bool,
     /// Whether it was begun because that had come back. The dial before it may not repeat its SYN for a second.
     is_second: bool,
+    /// Whether anything has come in on the old connection since.
+    has_heard: bool,
 }
 
 impl Silence {
@@ -73,6 +76,7 @@ impl Silence {
 
     pub fn on_heard(&mut self) {
         (self.has_heard, self.pinged) = (true, None);
+        self.beside.iter_mut().for_each(|beside| beside.has_heard = true);
     }
 
     /// Whether a second dial is to begin as soon as something comes in.
@@ -107,7 +111,9 @@ impl Silence {
         self.beside = Some(match (is_far, self.beside) {
             (Some(_), Some(beside)) if now - beside.began < retry => return None,
             // A hole could not be punched anew while the old connection has its ports.
-            (Some(is_far), _) => Beside { began: now, is_faster: is_far && !is_relayed, is_second: false },
+            (Some(is_far), _) => {
+                Beside { began: now, is_faster: is_far && !is_relayed, is_second: false, has_heard: false }
+            }
             (None, Some(beside)) if beside.is_faster && !beside.is_second => {
                 Beside { began: now, is_second: true, ..beside }
             }
@@ -153,7 +159,7 @@ impl Wire {
             if let Some(relay) = circuit_relay(&address)
                 && self.dial_limit.admit(Way::Circuit(node), cause, Instant::now())
             {
-                self.events.push_back(WireEvent::Wanted(node, relay.0));
+                self.events.push_back(WireEvent::Wanted(node, relay.0, home_of(&address)));
             }
         }
         has_dialed
@@ -190,7 +196,9 @@ impl Wire {
             return;
         };
         let is_back = silence.look(now).is_none();
-        if is_back && !beside.is_faster {
+        let is_back_both_ways =
+            beside.has_heard && silence.socket.acknowledged() != Some(Acknowledged::NotYet);
+        if is_back && !beside.is_faster && (is_back_both_ways || !is_client) {
             return;
         }
         let repeats = silence.repeats.take(now);
@@ -231,7 +239,7 @@ mod tests {
         for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
             wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());
         }
-        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false };
+        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false, has_heard: false };
         wire.channels.get_mut(&old).unwrap().silence.beside = Some(beside);
         wire.replace_silent(Time::ZERO, ours, Descriptor::default(), false);
         assert_eq!(wire.open[&node], [theirs, ours]);

@@ -47,6 +47,8 @@ pub(super) struct Progress<'a> {
     pub is_sure_to_last: bool,
     /// It asks room for its stated limit, although it may end sooner.
     pub reserves_limit: bool,
+    /// If not, it asks room for at least this length, which its client's earlier answers have come to.
+    pub usual_length: u32,
     /// The most positions that it asks room for, while no holder of some block has a KV cache for all that it may need.
     pub most_room: Option<u32>,
     /// Breaks ties of rank.
@@ -89,7 +91,11 @@ impl Progress<'_> {
 
     /// The length that it asks room for.
     pub fn expected_length(&self) -> u32 {
-        if self.reserves_limit { self.request.positions() } else { self.planned_length() }
+        if self.reserves_limit {
+            self.request.positions()
+        } else {
+            self.planned_length().max(self.usual_length.min(self.request.positions()))
+        }
     }
 
     /// The length over which its plans should pay off.

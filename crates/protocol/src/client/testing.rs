@@ -76,6 +76,7 @@ pub(super) fn progress() -> Progress<'static> {
         window: WINDOW,
         is_sure_to_last: true,
         reserves_limit: false,
+        usual_length: 0,
         most_room: None,
         ticket: 0,
         max_queue: REPAIR_QUEUE,

@@ -11,7 +11,7 @@ use super::actions::Action;
 use super::table::Membership;
 use super::{Discovery, Member};
 use crate::limits::PEER_TICK;
-use crate::placement::{Directive, Placement};
+use crate::placement::{Directive, Placement, Sessions};
 use crate::{
     Address, Advert, Contact, Cost, DHT_LIFETIME, DhtKey, Holding, Link, Message, NodeConfig, NodeId,
     PeerConfig, PeerEvent, Span, Strategy, Time, ToyKeys,
@@ -33,10 +33,10 @@ pub(crate) struct Swarm {
     pub dht_lag: Duration,
     /// The region that is cut off from the others.
     pub cut: Option<u8>,
-    /// Whether the peers are told that they have stalled sessions.
-    pub has_stalled: bool,
-    /// How many active replicas they are told that they have.
-    pub active_replicas: usize,
+    /// What the peers are told of their sessions.
+    pub sessions: Sessions,
+    /// Of the peers that are started from now on.
+    pub cache_positions: u32,
     /// The peer that tells clients that all others are down.
     pub slanderer: Option<usize>,
     pub bytes_sent: u64,
@@ -109,8 +109,8 @@ impl Swarm {
             strategy,
             dht_lag: Duration::from_secs(30),
             cut: None,
-            has_stalled: false,
-            active_replicas: 0,
+            sessions: Sessions::default(),
+            cache_positions: 1000,
             slanderer: None,
             bytes_sent: 0,
             sent_far: 0,
@@ -174,7 +174,7 @@ impl Swarm {
             node: self.config(node),
             address: self.contact(node).address,
             holding,
-            cache_positions: 1000,
+            cache_positions: self.cache_positions,
             cost: Cost { step_ms: 1.0, ..Cost::default() },
             stride: 1,
             started_ms: WALL_CLOCK_MS,
@@ -327,7 +327,7 @@ impl Swarm {
             (Role::Peer(peer), Event::DiskFull) => _ = peer.placement.on_disk_full(now, &mut peer.member),
             (Role::Peer(peer), Event::Timer) if now == peer.next_tick => {
                 peer.next_tick = now + PEER_TICK;
-                peer.placement.tick(now, &mut peer.member, self.active_replicas, self.has_stalled);
+                peer.placement.tick(now, &mut peer.member, self.sessions);
                 peer.member.tick(now);
                 self.schedule(now + PEER_TICK, node, Event::Timer);
             }

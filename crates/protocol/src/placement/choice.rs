@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
-use super::disk::{Disk, keep_best, overlap};
+use super::disk::{Disk, keep_best, overlap, spans};
 use super::layout::{self, Holder, Step};
 use super::second_holders::ThinBlocks;
 use super::{slide, supply};
@@ -154,7 +154,16 @@ impl<'a> Situation<'a> {
         // The blocks that it is about to load are no reason to go elsewhere.
         let gains = |span: Span| overlap(span, &lacking) > overlap(span.intersect(self.me.span), &lacking);
         spans.retain(|&span| !self.disk.needs_fetch(span) && gains(span));
-        spans.into_iter().max_by_key(|&span| overlap(span, &lacking))
+        let elsewhere = spans.into_iter().max_by_key(|&span| overlap(span, &lacking));
+        elsewhere.or_else(|| self.stored_part_to_serve())
+    }
+
+    /// The longest run of its span that is on its disk, if that has all of the span's blocks that nobody else has loaded.
+    fn stored_part_to_serve(&self) -> Option<Span> {
+        let (own, unserved) = (self.me.span, self.unserved());
+        let parts = (1..own.len()).rev().flat_map(|len| spans(len, self.blocks));
+        let part = parts.filter(|&it| own.covers(it)).find(|&it| self.disk.stored_of(it) == it.len())?;
+        (overlap(part, &unserved) == overlap(own, &unserved).max(1)).then_some(part)
     }
 
     /// The spans that a joining peer chooses among for its disk's sake. If there are none, it chooses among all.

@@ -163,3 +163,20 @@ fn a_peer_that_has_shrunk_on_a_full_disk_grows_back_and_serves_throughout() {
         swarm.served(peer) == Span::new(0, 8)
     });
 }
+
+#[test]
+fn a_sole_holder_that_comes_back_with_more_memory_serves_what_it_has_while_it_fetches_more() {
+    for seed in 0..10 {
+        let (mut swarm, stored) = (Swarm::new(8, seed), Span::new(4, 8));
+        swarm.add_pinned(0, 0..4);
+        let peer = swarm.add_with_disk(4, 4..8);
+        swarm.run_until(|swarm| swarm.served(peer) == stored);
+        swarm.kill(peer);
+        restart(&mut swarm, peer, 7);
+        assert!(until_whole(&mut swarm) < 15.0, "seed {seed}");
+        swarm.run_until(|swarm| {
+            assert!(swarm.served(peer).covers(stored));
+            swarm.served(peer) == Span::new(1, 8)
+        });
+    }
+}

@@ -26,6 +26,13 @@ struct Supply {
     largest: f32,
 }
 
+impl Supply {
+    /// What is counted as left if the largest holder goes.
+    fn left(&self) -> f32 {
+        (self.total - self.largest).max(MIN_LEFT * self.total)
+    }
+}
+
 /// For each block, how far it is from being able to lose its largest holder: 0 if it easily could, and always under 4.
 ///
 /// `peers` gives each holder's advert, and the span to count it in. `own_cache` is that of the peer that asks.
@@ -51,10 +58,10 @@ pub(super) fn shortages<'a>(
     let mut used: Vec<f32> = supply.iter().map(|block| block.used).collect();
     let demand = *used.select_nth_unstable_by(supply.len() / 4, f32::total_cmp).1;
     // A swarm that is not yet busy will be limited by its thinnest blocks when it is, so those count as short already.
-    let mean_left = supply.iter().map(|block| block.total - block.largest).sum::<f32>() / f32::from(blocks);
+    let mean_left = supply.iter().map(Supply::left).sum::<f32>() / f32::from(blocks);
     let demand = demand.max(THIN * TIGHT * mean_left);
     let shortage = |block: &Supply| {
-        let left = (block.total - block.largest).max(MIN_LEFT * block.total).max(MIN_LEFT * demand);
+        let left = block.left().max(MIN_LEFT * demand);
         let depends_on_one = block.largest >= NOTABLE_SHARE * block.total;
         if depends_on_one { (demand / left.max(1.0) - TIGHT).max(0.0) } else { 0.0 }
     };

@@ -97,10 +97,11 @@ impl Absentees {
     /// Notes that a newcomer has been admitted. True if it must not start yet.
     pub fn on_newcomer(&mut self, now: Time, id: ReplicaId, is_last_hop: bool, max_queue_ms: f32) -> bool {
         // The other hops can do their part meanwhile, and those behind a hop that waited would take its client for a hoarder.
-        // A newcomer that has no time left for it has already waited for longer.
+        // A newcomer that has no time left for it may have spent that time beyond the same cut, so it still leaves the others a dial.
         let may_wait = is_last_hop && max_queue_ms >= to_ms(HEAL_TIME);
         let wait = match self.chain_missed {
             Some(at) if may_wait && now - at < CUT_MEMORY => Some(self.heal_time.min(from_ms(max_queue_ms))),
+            Some(at) if is_last_hop && now - at < CUT_MEMORY => Some(SYN_PERIOD),
             _ => self.are_awaited.then_some(SYN_PERIOD),
         };
         self.on_probation.extend(wait.map(|wait| (id, now + wait)));

@@ -20,18 +20,32 @@ pub(super) fn room(own: u64, others: impl Iterator<Item = u64>, length: u64) -> 
     let (smaller_cache, places) =
         (smaller.iter().sum::<u64>(), smaller.iter().map(|cache| cache / length).sum::<u64>());
     // A session that fits none of the smaller holders takes no place there from another.
-    if places == 0 || places >= second / length || second > MOST_UNEQUAL * smaller_cache {
+    if places == 0 || second > MOST_UNEQUAL * smaller_cache {
         return None;
     }
-    let cache_per_replica = (2 * second + smaller_cache).div_ceil(2 * places);
+    let usable = || smaller.iter().copied().filter(|&cache| cache >= length);
+    // Twice what the smaller holders must take after the loss, if all were full.
+    let need = 2 * (second + smaller_cache) - unpaired(usable()) - (smaller_cache - usable().sum::<u64>());
+    if places >= second / length {
+        // The reserve leaves enough, unless sessions can have both chains on the smaller holders.
+        let share = 2.0 * smaller_cache as f64 / need as f64;
+        return (own <= second && usable().count() > 1).then_some((share * own as f64) as u64);
+    }
+    let cache_per_replica = need.div_ceil(2 * places);
     // An empty holder takes any session that fits.
     let share = |cache: u64| (cache / cache_per_replica).max(u64::from(cache >= length));
     if own < second {
         return Some(share(own) * length);
     }
     // One replica too many is only half a session.
-    let left = 2 * places + 1 - smaller.iter().copied().map(share).sum::<u64>();
-    Some(left / 2 * length)
+    let left = places - usable().map(share).sum::<u64>() + unpaired(usable().map(share)).div_ceil(2);
+    Some(left * length)
+}
+
+/// How many of the replicas that some holders have, so many on each, must have their sessions' other chains elsewhere.
+fn unpaired(replicas: impl Iterator<Item = u64> + Clone) -> u64 {
+    let (all, most) = (replicas.clone().sum::<u64>(), replicas.max().unwrap_or(0));
+    (2 * most).saturating_sub(all).max(all % 2)
 }
 
 #[cfg(test)]
@@ -44,12 +58,24 @@ mod tests {
         (all / 2).min(all - places.iter().max().unwrap())
     }
 
-    fn sessions(caches: &[u64], length: u64) -> Option<u64> {
+    /// How many replicas each holder takes.
+    fn taken(caches: &[u64], length: u64) -> Option<Vec<u64>> {
         let taken = |nth: usize| {
             let others = [&caches[..nth], &caches[nth + 1..]].concat();
             Some(room(caches[nth], others.into_iter(), length)? / length)
         };
-        Some(pairs(&(0..caches.len()).map(taken).collect::<Option<Vec<_>>>()?))
+        (0..caches.len()).map(taken).collect()
+    }
+
+    fn sessions(caches: &[u64], length: u64) -> Option<u64> {
+        Some(pairs(&taken(caches, length)?))
+    }
+
+    /// The most places on the smaller holders that the loss of the first can call for, however many sessions have both chains there.
+    fn places_needed(taken: &[u64]) -> u64 {
+        let on_smaller = taken[2..].iter().sum::<u64>();
+        let on_both_large = |paired: u64| (taken[0] + taken[1]).saturating_sub(on_smaller - 2 * paired) / 2;
+        on_smaller + (0..=pairs(&taken[2..])).map(on_both_large).max().unwrap()
     }
 
     #[test]
@@ -63,7 +89,11 @@ mod tests {
         for caches in swarms {
             for length in (100..=1500).step_by(50) {
                 let left = Vec::from_iter(caches[1..].iter().map(|cache| cache / length));
-                assert_eq!(sessions(caches, length), Some(pairs(&left)), "{length} in {caches:?}");
+                let needed = places_needed(&taken(caches, length).unwrap());
+                assert_eq!(needed, left[1..].iter().sum::<u64>(), "{length} in {caches:?}");
+                if pairs(&left[1..]) == 0 {
+                    assert_eq!(sessions(caches, length), Some(pairs(&left)), "{length} in {caches:?}");
+                }
             }
         }
     }

@@ -153,3 +153,20 @@ fn readers_that_have_gone_leave_the_queue_of_a_busy_uplink() {
     let queue_ms = bench.give(CLIENT, &busy).unwrap().load.uplink_queue_ms;
     assert!(queue_ms < 6000.0, "{queue_ms} ms for 4,000 rows of 1.3 ms");
 }
+
+#[test]
+fn a_window_beyond_the_widest_counts_as_the_widest() {
+    let confirmations = |window| {
+        let mut bench = Bench::new();
+        let spec = bench.spec(1000, REPAIR);
+        let open = spec.open.map(|open| Open { window, ..open });
+        let spec = ReplicaSpec { open, demand: Demand { length: 1, ..spec.demand }, ..spec };
+        let to = bench.start(CLIENT, spec, 1).unwrap().id;
+        let rows = crate::drafts::rows(&[1; 200], 1, 1);
+        let sent = bench.say(CLIENT, Message::Inputs { to, serial: 1, rows, spent: Spent::default() });
+        sent.iter().filter(|it| matches!(it.1, Message::Inputs { .. })).count()
+    };
+    let widest = confirmations(64);
+    assert!(widest > confirmations(8));
+    assert_eq!([u32::MAX, 1000].map(confirmations), [widest; 2]);
+}

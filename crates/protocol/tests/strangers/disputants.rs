@@ -82,6 +82,78 @@ fn nor_does_it_succeed_a_sole_holder() {
     assert!((100..120).contains(&tokens), "the liar alone has computed the answer up to token {tokens}");
 }
 
+const IS_FAULTY: [Lie; 2] = [FORGES, Lie::FailsKnownAnswers];
+
+#[test]
+fn a_holder_that_another_has_once_agreed_with_serves_on_when_a_faulty_visitor_has_left() {
+    let mut swarm = honest(&[ALL, ALL]);
+    ask(&mut swarm, by_default(), &[]).is_right_but_for(&[]);
+    farewell(&mut swarm, 1);
+    join(&mut swarm, LIAR, ALL);
+    lacks_a_witness(ask(&mut swarm, request(8, 20).verifying(Verify::WherePossible), &IS_FAULTY));
+    farewell(&mut swarm, 2);
+    ask(&mut swarm, by_default(), &[]).is_right_but_for(&[ALL]);
+}
+
+#[test]
+fn nor_does_that_visitor_stop_an_answer_that_has_lost_its_witness() {
+    for (spans, is_polite) in
+        [(&[ALL, ALL][..], true), (&[ALL, ALL], false), (&[BACK, BACK, FRONT, FRONT], false)]
+    {
+        let mut swarm = honest(spans);
+        swarm.sampling = Duration::from_millis(50);
+        let (long, mut has_left) = (Request { max_tokens: 400, ..by_default() }, false);
+        let answer = ask_while(&mut swarm, long, &IS_FAULTY, |swarm, results, it| {
+            if results >= 5 && !std::mem::replace(&mut has_left, true) && is_polite {
+                farewell(swarm, 1);
+            }
+            if results >= 50 && swarm.peers.len() == spans.len() {
+                join(swarm, LIAR, spans[1]);
+            }
+            !has_left || ![it.from, it.to].contains(&node(11))
+        });
+        assert!(answer.is_right, "{:?}", answer.results.last());
+        assert!(answer.replicas.values().any(|it| it.0 == LIAR), "the visitor had no chance");
+    }
+}
+
+#[test]
+fn answers_that_no_verified_token_has_followed_decide_no_later_dispute() {
+    let mut swarm = honest(&[ALL, ALL]);
+    swarm.patience = Duration::from_secs(200);
+    ask_while(&mut swarm, by_default(), &[], |swarm, _, it| match it.message {
+        Message::Answers { stamp, first, .. } => {
+            swarm.deliver(Envelope {
+                message: Message::Answers { stamp, first, hashes: [0; 8].into() },
+                ..*it
+            });
+            false
+        }
+        _ => !matches!(it.message, Message::Outputs { .. }),
+    });
+    farewell(&mut swarm, 1);
+    join(&mut swarm, LIAR, ALL);
+    lacks_a_witness(ask(&mut swarm, by_default(), &IS_FAULTY));
+    farewell(&mut swarm, 0);
+    lacks_a_witness(ask(&mut swarm, by_default(), &IS_FAULTY));
+}
+
+#[test]
+fn nor_do_answers_count_for_blocks_that_their_peers_do_not_hold() {
+    let mut swarm = honest(&[FRONT, FRONT, BACK, BACK]);
+    swarm.sampling = Duration::from_millis(200);
+    let answer = ask_while(&mut swarm, by_default(), &[], |swarm, results, it| match it.message {
+        Message::Answers { first: 0, .. } => results > 2,
+        Message::Answers { stamp, ref hashes, .. } => {
+            let hashes = [0; 4].into_iter().chain(hashes.iter().copied()).collect();
+            swarm.deliver(Envelope { message: Message::Answers { stamp, first: 0, hashes }, ..*it });
+            false
+        }
+        _ => true,
+    });
+    answer.is_right_but_for(&[]);
+}
+
 // Known issue: journal/bugs/verifying-a-faulty-visitor-bars-the-honest-holder.md
 #[test]
 #[should_panic(expected = "the honest holder is barred")]

@@ -63,6 +63,44 @@ fn chats_with_no_limit_or_with_one_as_large_as_the_cache_run_side_by_side() {
     }
 }
 
+/// Has `count` chats with no limit ask at once, and stops them when all that have begun have so many `tokens`. Returns their number.
+fn chats(swarm: &mut Swarm, count: usize, tokens: u32) -> usize {
+    let chat = Request { ignore_eos: false, ..unlimited(20) };
+    let sessions = Vec::from_iter((0..count).map(|_| swarm.client.ask(swarm.now, chat.clone())));
+    let (mut begun, mut served) = (0, 0);
+    while served < begun.max(1) {
+        match next_event(swarm) {
+            SessionEvent::Stalled(stall) => panic!("an admitted session starved: {stall:?}"),
+            SessionEvent::Token { index: 0, .. } => begun += 1,
+            SessionEvent::Token { index, .. } if index + 1 == tokens => served += 1,
+            _ => {}
+        }
+    }
+    sessions.into_iter().for_each(|session| swarm.client.cancel(swarm.now, session));
+    served
+}
+
+#[test]
+fn chats_with_no_limit_are_given_room_to_become_as_long_as_the_last_ones() {
+    let mut swarm = swarm();
+    (swarm.peers[0], swarm.latency) = (Bench::sized(PEER, BLOCKS, 1.0, 2 * CACHE), Duration::from_millis(1));
+    swarm.patience = Duration::from_secs(600);
+    assert_eq!(chats(&mut swarm, 1, 5000), 1);
+    assert_eq!(chats(&mut swarm, 12, 50), 12, "one long answer is no rule");
+    assert_eq!(chats(&mut swarm, 4, 1800), 4);
+    assert!((7..=2 * CACHE as usize / 1820).contains(&chats(&mut swarm, 12, 50)));
+    (0..3).for_each(|_| assert_eq!(chats(&mut swarm, 6, 50), 6));
+    assert_eq!(chats(&mut swarm, 12, 50), 12, "the long ones are forgotten");
+}
+
+#[test]
+fn chats_run_side_by_side_however_long_the_last_ones_were() {
+    let mut swarm = swarm();
+    swarm.patience = Duration::from_secs(600);
+    (0..4).for_each(|_| assert_eq!(chats(&mut swarm, 1, CACHE / 2), 1));
+    assert_eq!(chats(&mut swarm, 6, 50), 6);
+}
+
 #[test]
 fn a_repair_that_finds_no_room_for_its_limit_goes_on_in_the_room_that_there_is() {
     let mut swarm = swarm();

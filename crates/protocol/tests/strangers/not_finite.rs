@@ -120,6 +120,24 @@ fn if_that_holder_stays_away_the_session_ends_for_lack_of_it_and_does_not_blame_
     }
 }
 
+// Known issue: journal/bugs/k21-a-damaged-model-s-error-comes-late.md
+#[test]
+#[should_panic(expected = "the error is late")]
+fn a_damaged_model_s_error_comes_in_time_while_a_holder_is_away() {
+    let mut swarm = swarm(3, true);
+    swarm.peers.iter_mut().step_by(2).for_each(|bench| bench.nan_from = Some(POSITIONS[1]));
+    let (absentee, due) = (swarm.peers[2].id(), swarm.now + Duration::from_secs(60));
+    swarm.ask(PROMPT, TOKENS);
+    loop {
+        assert!(swarm.now < due, "the error is late");
+        match swarm.next() {
+            Seen::Message(it) if ![it.from, it.to].contains(&absentee) => swarm.deliver(it),
+            Seen::Event(SessionEvent::Failed(_)) => return,
+            _ => {}
+        }
+    }
+}
+
 #[test]
 fn a_nan_in_place_of_delivered_outputs_does_not_disprove_them() {
     let mut positions = [120, 0].into_iter();

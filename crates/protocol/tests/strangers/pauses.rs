@@ -64,13 +64,32 @@ fn no_room_is_kept_for_a_client_that_has_died_or_a_prompt_that_was_never_answere
     }
 }
 
-// Known issue: journal/bugs/admission-a-long-silent-client-loses-its-room.md
-#[test]
-#[should_panic(expected = "the older answer has lost its room")]
-fn an_answer_goes_on_when_its_client_is_back_after_a_minute() {
-    let (mut bench, spec) = answering(300);
+fn goes_on_after_a_minute((mut bench, spec): (Bench, ReplicaSpec)) {
     bench.wait(60.0);
     let newer = bench.long_answer(NEWCOMER);
     bench.start(OTHER, newer, 300);
     assert!(bench.give(OWNER, &spec).is_some(), "the older answer has lost its room");
+}
+
+#[test]
+fn an_answer_goes_on_when_its_client_is_back_after_a_minute() {
+    goes_on_after_a_minute(answering(300));
+}
+
+// Known issue: journal/bugs/admission-a-long-silent-client-loses-its-room.md
+#[test]
+#[should_panic(expected = "the older answer has lost its room")]
+fn so_does_it_if_their_connection_has_ended_meanwhile() {
+    let (mut bench, spec) = answering(300);
+    bench.wait(8.0);
+    bench.feed(Input::Lost(OWNER));
+    goes_on_after_a_minute((bench, spec));
+}
+
+#[test]
+fn a_silent_client_s_connection_is_tried_before_its_lease_ends_and_keeps_no_room_for_ever() {
+    let (mut bench, _) = answering(300);
+    let mut is_tried = |seconds| bench.wait(seconds).iter().any(|(to, _)| *to == OWNER);
+    assert_eq!([12.0, 8.0, 60.0, 55.0, 60.0].map(&mut is_tried), [false, true, true, true, false]);
+    assert!(bench.takes_another(NEWCOMER));
 }

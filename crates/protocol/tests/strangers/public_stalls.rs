@@ -1,8 +1,11 @@
 //! How one stranger can still stall a session at a public swarm's default.
 
+use std::time::Duration;
+
 use relay_protocol::*;
 
 use crate::bench::*;
+use crate::disputants::farewell;
 use crate::liar::*;
 use crate::sole_holders::*;
 use crate::swarm::*;
@@ -32,9 +35,7 @@ fn a_dispute_that_nobody_can_decide_is_not_replayed_until_the_stall_time_out() {
     assert!(answer.replicas.len() <= 8, "it has replayed again and again");
 }
 
-// Known issue: journal/bugs/verifying-a-small-third-holder-bars-the-fallback.md
 #[test]
-#[should_panic(expected = "the small holder still counts")]
 fn an_answer_goes_on_with_the_one_holder_that_is_left_and_large_enough() {
     let (mut swarm, lost) = (sized(&[(ALL, 4096), (ALL, 4096), (ALL, 128)]), node(11));
     let request = request(300, 20).verifying(Verify::WherePossible);
@@ -42,4 +43,28 @@ fn an_answer_goes_on_with_the_one_holder_that_is_left_and_large_enough() {
         results < 5 || ![it.from, it.to].contains(&lost)
     });
     assert!(answer.is_right, "the small holder still counts");
+}
+
+#[test]
+fn it_does_so_in_time_however_the_other_goes_and_whenever_it_outgrows_the_small_one() {
+    let worlds = [
+        &[(ALL, 4096), (ALL, 4096), (ALL, 128)][..],
+        &[(BACK, 4096), (BACK, 4096), (BACK, 128), (FRONT, 4096), (FRONT, 4096)],
+    ];
+    let cases = [(300, 5, false), (300, 5, true), (300, 0, false), (100, 5, false), (100, 5, true)];
+    for (peers, (prompt, from, is_polite)) in worlds.into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+        let (mut swarm, mut has_left) = (sized(peers), false);
+        let (request, mut last) = (request(prompt, 60).verifying(Verify::WherePossible), (0, swarm.now));
+        let case = format!("{} peers, {prompt} tokens, from {from}, polite: {is_polite}", peers.len());
+        let answer = ask_while(&mut swarm, request, &[], |swarm, results, it| {
+            if results >= from && !std::mem::replace(&mut has_left, true) && is_polite {
+                farewell(swarm, 1);
+            }
+            last = if results > last.0 { (results, swarm.now) } else { last };
+            assert!(swarm.now - last.1 < Duration::from_secs(10), "{case}: it waits after {results} tokens");
+            !has_left || ![it.from, it.to].contains(&node(11))
+        });
+        assert!(answer.is_right, "{case}: {:?}", answer.results.last());
+        assert!(answer.unverified[0].0 + prompt > 128, "{case}: the small holder could have checked it");
+    }
 }

@@ -6,6 +6,7 @@ use relay_protocol::*;
 
 use crate::bench::*;
 use crate::disputants::farewell;
+use crate::liar::*;
 use crate::sole_holders::*;
 use crate::swarm::*;
 
@@ -71,4 +72,87 @@ fn a_chain_that_its_sole_holder_has_no_more_room_for_turns_to_a_holder_that_has_
         }
         _ => true,
     });
+}
+
+/// An answer that begins on [`FIRST`] alone, which has this `cache`. [`LIAR`] joins it, and computes wrongly. From the hundredth token on,
+/// each message is shown to `passes`, with the time since.
+fn visited(cache: u32, mut passes: impl FnMut(&mut Swarm, Duration, &Envelope) -> bool) -> Answer {
+    let mut swarm = sized(&[(FRONT, 4096), (FRONT, 4096), (BACK, cache)]);
+    swarm.sampling = Duration::from_millis(20);
+    let (request, mut fault_at) = (request(600, 200).verifying(Verify::WherePossible), None);
+    ask_while(&mut swarm, request, &[FORGES, Lie::FailsKnownAnswers], |swarm, results, envelope| {
+        if results >= 5 && swarm.peers.len() == 3 {
+            join(swarm, LIAR, BACK);
+        }
+        let now = swarm.now;
+        results < 100 || passes(swarm, now - *fault_at.get_or_insert(now), envelope)
+    })
+}
+
+#[test]
+fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains() {
+    let answer = visited(2048, |_, _, it| {
+        let is_recruited = it.to == LIAR && it.opening().is_some_and(|spec| spec.role == Role::Active);
+        assert!(!is_recruited, "a needless recruit");
+        true
+    });
+    assert!(answer.is_right, "{:?}", answer.results.last());
+}
+
+#[test]
+fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_is_done_without() {
+    let answer = visited(1664, |swarm, _, it| match &it.message {
+        Message::Status(status) if it.from == FIRST => {
+            let mut status = status.clone();
+            (status.load.free_positions, status.load.spare_positions) = (0, 0);
+            swarm.deliver(Envelope { message: Message::Status(status), ..*it });
+            false
+        }
+        _ => true,
+    });
+    assert!(answer.is_right, "{:?}", answer.results.last());
+}
+
+#[test]
+fn an_heir_that_contradicts_the_answer_gives_its_hop_back() {
+    for pause in [3, 15].map(Duration::from_secs) {
+        let answer = visited(4096, |_, since, it| {
+            assert!(since < pause + Duration::from_secs(15), "the heir has kept its hop");
+            since > pause || ![it.from, it.to].contains(&FIRST)
+        });
+        assert!(answer.is_right, "{:?}", answer.results.last());
+        assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the heir had no chance");
+    }
+}
+
+#[test]
+fn an_answer_that_has_turned_to_a_faulty_holder_for_room_goes_on_as_before_when_that_leaves() {
+    let (mut kept, mut has_left) = (None, false);
+    let answer = visited(4096, |swarm, since, it| match &it.message {
+        _ if since > Duration::from_secs(12) => {
+            if !std::mem::replace(&mut has_left, true) {
+                farewell(swarm, 3);
+            }
+            true
+        }
+        // It is slow, so that the answer turns to it before it has shown its fault.
+        Message::Outputs { .. } if it.from == LIAR => since > Duration::from_secs(3),
+        Message::Outputs { from: id, .. } if it.from == FIRST => *kept.get_or_insert(*id) == *id,
+        Message::Status(status) if it.from == FIRST && *kept.get_or_insert(status.id) != status.id => {
+            let message = Message::Refused { id: status.id, reason: Refusal::Full(BACK), load: status.load };
+            swarm.deliver(Envelope { message, ..*it });
+            false
+        }
+        _ => true,
+    });
+    assert!(answer.is_right, "{:?}", answer.results.last());
+    assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the faulty holder had no chance");
+}
+
+// Known issue: journal/bugs/verifying-a-contradicted-answer-ends-normally.md
+#[test]
+#[should_panic(expected = "it has ended normally")]
+fn no_answer_ends_normally_after_a_contradiction_that_nothing_has_settled() {
+    let answer = visited(4096, |_, since, it| since.as_secs() >= 3 || ![it.from, it.to].contains(&FIRST));
+    assert!(matches!(answer.results.last(), Some(SessionEvent::Failed(_))), "it has ended normally");
 }

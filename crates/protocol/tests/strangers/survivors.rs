@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use relay_protocol::*;
 
 use crate::bench::*;
@@ -88,16 +90,50 @@ fn nor_is_one_that_has_joined_during_that_cut() {
     with_a_newcomer_that_is_sooner_by(2).is_right_but_for(&[]);
 }
 
-// Known issue: journal/bugs/verifying-a-slow-heal-leaves-a-newcomer-unchecked.md
 #[test]
-#[should_panic(expected = "the newcomer went unchecked")]
 fn even_if_the_old_connections_need_three_seconds_more_to_heal() {
     assert!(with_a_newcomer_that_is_sooner_by(3).unverified.is_empty(), "the newcomer went unchecked");
 }
 
+#[test]
+fn but_if_they_never_heal_the_answer_goes_on_with_the_newcomer_in_time() {
+    let mut swarm = honest(&[ALL, ALL]);
+    let due = after(&swarm, 7 + 10);
+    let answer = cut_off_until_a_newcomer_comes(&mut swarm, 1000);
+    assert!(answer.is_right && answer.unverified.len() == 1 && swarm.now < due, "{answer:?}");
+}
+
+#[test]
+fn no_cut_of_the_client_counts_against_a_holder_however_long_it_is() {
+    for (cut_s, lag_s) in [(3, 4), (7, 5), (20, 5), (300, 5)] {
+        let mut swarm = honest(&[ALL, ALL]);
+        (swarm.patience, swarm.dht) = (Duration::from_secs(600), Some(Vec::new()));
+        swarm.client.ask(swarm.now, by_default());
+        swarm.run_for_tokens(5);
+        let heals = [cut_s, cut_s + lag_s].map(|seconds| after(&swarm, seconds));
+        loop {
+            match swarm.next() {
+                Seen::Message(it) if swarm.now >= heals[usize::from(involves(&it, node(11)))] => {
+                    swarm.deliver(it)
+                }
+                Seen::Event(it @ (SessionEvent::Unverified(_) | SessionEvent::Failed(_))) => {
+                    panic!("{it:?} after a cut of {cut_s} s")
+                }
+                Seen::Event(SessionEvent::Done(_)) => break,
+                _ => {}
+            }
+        }
+    }
+}
+
 fn with_a_newcomer_that_is_sooner_by(seconds: u64) -> Answer {
+    cut_off_until_a_newcomer_comes(&mut honest(&[ALL, ALL]), seconds)
+}
+
+/// The old holders answer so many `seconds` after it.
+fn cut_off_until_a_newcomer_comes(swarm: &mut Swarm, seconds: u64) -> Answer {
     let mut heal = None;
-    ask_while(&mut honest(&[ALL, ALL]), by_default(), &[], |swarm, results, envelope| {
+    ask_while(swarm, by_default(), &[], |swarm, results, envelope| {
         if results < 5 {
             return true;
         }
@@ -190,6 +226,33 @@ fn a_nan_from_both_chains_keeps_neither_holder_from_surviving() {
     let due = after(&swarm, 10);
     ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, node(11))).is_right_but_for(&[ALL]);
     assert!(swarm.now < due);
+}
+
+#[test]
+fn a_full_swarm_that_has_just_lost_a_second_holder_is_busy() {
+    for seed in 0..100 {
+        let (mut swarm, mut rng) = (honest(&[FRONT, FRONT, BACK, BACK]), SmallRng::seed_from_u64(seed));
+        ask(&mut swarm, Request { prompt: vec![2; 8], ..by_default() }, &[]).is_right_but_for(&[]);
+        swarm.client.handle(swarm.now, Input::Lost(node(13)));
+        let answer = ask_while(&mut swarm, by_default(), &[], |swarm, _, it| match &it.message {
+            _ if involves(it, node(13)) => false,
+            // The others have room now and then.
+            Message::Status(status) if it.from == node(10) || rng.random_bool(0.7) => {
+                let reason = Refusal::Full(if it.from == node(12) { BACK } else { FRONT });
+                swarm.deliver(Envelope {
+                    message: Message::Refused { id: status.id, reason, load: status.load },
+                    ..*it
+                });
+                false
+            }
+            _ => true,
+        });
+        assert!(
+            matches!(answer.error(), Some(GenerateError::Busy { .. })),
+            "seed {seed}: {:?}",
+            answer.error()
+        );
+    }
 }
 
 // Known issue: journal/bugs/k1b-a-hop-computes-wrongly.md

@@ -24,6 +24,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 const GET_TIMEOUT: Duration = Duration::from_secs(15);
 /// Of a request that the swarm has failed, which may be a peer's fault or the request's own.
 const MOST_FAILURES: u32 = 3;
+/// A try that has lasted so long was being served, so what breaks it is a new outage. The lookout ends one that was not.
+const SERVED_AFTER: Duration = Duration::from_secs(3);
+/// A request that is broken off more often may be the cause.
+const MOST_OUTAGES: u32 = 10;
 
 pub struct Caller {
     agent: Agent,
@@ -63,7 +67,7 @@ impl Caller {
         stall_timeout: Duration,
         parallel: usize,
     ) -> anyhow::Result<Caller> {
-        let proxy = relay_model::http::proxy_for(url).filter(|_| !names_this_machine(url));
+        let proxy = relay_model::http::proxy_for(url);
         let through = proxy.as_ref().map(|it| format!(" through the proxy {}:{}", it.host(), it.port()));
         let origin = url.origin().ascii_serialization() + &through.unwrap_or_default();
         let agent = relay_model::http::agent(DefaultResolver::default(), |config| {
@@ -124,9 +128,13 @@ impl Caller {
     }
 
     fn persevere(&self, request: &Request) -> anyhow::Result<Result<Answer, Failure>> {
-        let (mut failures, mut stalled_since) = (0, None);
+        let (mut failures, mut outages, mut stalled_since) = (0, 0, None);
         loop {
+            let began = Instant::now();
             let response = self.send(Method::POST, &request.url, request.body.get());
+            if began.elapsed() >= SERVED_AFTER && outages < MOST_OUTAGES && stalled_since.take().is_some() {
+                outages += 1;
+            }
             response.iter().try_for_each(check_access)?;
             let status = response.as_ref().map_or(0, |response| response.status().as_u16());
             // A failure that comes late has the status 200.
@@ -173,12 +181,6 @@ impl Caller {
             _ => Ok(response),
         }
     }
-}
-
-fn names_this_machine(url: &Url) -> bool {
-    url.host_str()
-        .zip(sysinfo::System::host_name())
-        .is_some_and(|(host, own)| host.eq_ignore_ascii_case(&own))
 }
 
 fn answer(request: &Request, response: &Response<Vec<u8>>) -> Result<Answer, Failure> {

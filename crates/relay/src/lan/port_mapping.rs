@@ -7,6 +7,7 @@ use std::time::Duration;
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use futures::FutureExt;
 use futures::future::select_ok;
+use relay_net::spare_socket;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::upnp::{self, SSDP};
@@ -20,13 +21,15 @@ const RENEW_EVERY: Duration = Duration::from_secs(60);
 /// Nobody can call a peer whose router has a new address, until the peer has noticed.
 const ASK_EVERY: Duration = Duration::from_secs(3);
 
-/// A port that the router forwards, under the same number, to this machine.
+/// A port that the router forwards to this machine.
 pub struct Mapping {
     router: Router,
     /// Where the peer listens. If that is on all addresses, `inside` follows the machine's.
     listen: SocketAddr,
     pub inside: SocketAddrV4,
     outside_ip: Ipv4Addr,
+    /// The same as inside, unless the router keeps that for the machine's old address.
+    outside_port: u16,
 }
 
 enum Router {
@@ -37,6 +40,10 @@ enum Router {
 impl Mapping {
     /// `None` unless this machine is on a private network whose router agrees.
     pub async fn request(listen: SocketAddr) -> Option<Mapping> {
+        Mapping::request_as(listen, listen.port()).await
+    }
+
+    async fn request_as(listen: SocketAddr, outside_port: u16) -> Option<Mapping> {
         let inside = SocketAddrV4::new(own_ip(listen.ip()).filter(Ipv4Addr::is_private)?, listen.port());
         let by_upnp = async {
             let (service, outside_ip) = upnp::search(*inside.ip(), SSDP).await?;
@@ -48,7 +55,7 @@ impl Mapping {
         };
         let open = async |found: anyhow::Result<(Router, Ipv4Addr)>| {
             let (router, outside_ip) = found?;
-            let mapping = Mapping { router, listen, inside, outside_ip };
+            let mapping = Mapping { router, listen, inside, outside_ip, outside_port };
             mapping.renew().await.map(|()| mapping)
         };
         let attempts = select_ok([by_upnp.then(open).boxed_local(), by_nat_pmp.then(open).boxed_local()]);
@@ -64,7 +71,7 @@ impl Mapping {
         let ip = self.outside_ip;
         let is_providers = matches!(ip.octets(), [100, 64..128, ..]);
         let is_public = !(ip.is_private() || is_providers || ip.is_unspecified() || ip.is_loopback());
-        is_public.then(|| (ip, self.inside.port()).into())
+        is_public.then(|| (ip, self.outside_port).into())
     }
 
     pub fn protocol(&self) -> &'static str {
@@ -72,7 +79,9 @@ impl Mapping {
     }
 
     /// Keeps the port open, and gives each new [outside](Self::outside) address to `on_moved`. Never ends.
-    pub async fn keep(&mut self, on_moved: impl Fn(SocketAddr)) {
+    ///
+    /// Another outside port is of use only if that address `is_announced`. Other peers are dialed back at their own port.
+    pub async fn keep(&mut self, is_announced: bool, on_moved: impl Fn(SocketAddr)) {
         let (mut renewed, mut is_failing) = (Instant::now(), false);
         loop {
             sleep(ASK_EVERY).await;
@@ -87,14 +96,33 @@ impl Mapping {
             if is_unchanged && !is_failing && renewed.elapsed() < RENEW_EVERY {
                 continue;
             }
+            // Earlier invitations name the usual port.
+            if self.outside_port != self.inside.port() {
+                // NAT-PMP gives a port inside only one outside.
+                self.close().await;
+                if let Some(usual) = Mapping::request(self.listen).await {
+                    usual.outside().into_iter().for_each(&on_moved);
+                    (*self, renewed, is_failing) = (usual, Instant::now(), false);
+                    continue;
+                }
+            }
             if is_unchanged && matches!(timeout(RENEW_EVERY, self.renew()).await, Ok(Ok(()))) {
                 (renewed, is_failing) = (Instant::now(), false);
                 continue;
             }
             // A router that has restarted may also take requests at another port, so it is searched for again.
-            if let Some(mapping) =
-                Mapping::request(if has_moved { self.listen } else { self.inside.into() }).await
+            let mut mapping = match has_moved {
+                true => Mapping::request(self.listen).await,
+                false => Mapping::request_as(self.inside.into(), self.outside_port).await,
+            };
+            if mapping.is_none()
+                && has_moved
+                && is_announced
+                && let Some(spare) = spare_socket(self.listen)
             {
+                mapping = Mapping::request_as(self.listen, spare.port()).await;
+            }
+            if let Some(mapping) = mapping.map(|it| Mapping { listen: self.listen, ..it }) {
                 mapping.outside().filter(|&new| Some(new) != self.outside()).into_iter().for_each(&on_moved);
                 (*self, renewed, is_failing) = (mapping, Instant::now(), false);
             } else if !std::mem::replace(&mut is_failing, true) {
@@ -115,7 +143,7 @@ impl Mapping {
         let port = self.inside.port();
         let close = async {
             match &self.router {
-                Router::Upnp(service) => drop(service.close(port).await),
+                Router::Upnp(service) => drop(service.close(self.outside_port).await),
                 &Router::NatPmp(gateway) => drop(
                     natpmp::try_drop_mapping(
                         gateway.into(),
@@ -133,19 +161,19 @@ impl Mapping {
     async fn renew(&self) -> anyhow::Result<()> {
         let (port, seconds) = (NonZeroU16::try_from(self.inside.port())?, LEASE.as_secs() as u32);
         match &self.router {
-            Router::Upnp(service) => service.forward(self.inside, seconds).await?,
+            Router::Upnp(service) => service.forward(self.outside_port, self.inside, seconds).await?,
             &Router::NatPmp(gateway) => {
                 let options = PortMappingOptions {
-                    external_port: Some(port),
+                    external_port: NonZeroU16::new(self.outside_port),
                     lifetime_seconds: Some(seconds),
                     timeout_config: None,
                 };
                 let granted =
                     natpmp::port_mapping(gateway.into(), InternetProtocol::Tcp, port, options).await?;
                 // Whoever checks that a peer can be dialed tries the port that it listens on.
-                if granted.external_port() != port {
+                if granted.external_port().get() != self.outside_port {
                     let _ = granted.try_drop().await;
-                    anyhow::bail!("port {port} of the router is taken");
+                    anyhow::bail!("port {} of the router is taken", self.outside_port);
                 }
             }
         }

@@ -60,14 +60,14 @@ pub async fn search(own_ip: Ipv4Addr, ssdp: SocketAddrV4) -> anyhow::Result<(Ser
 }
 
 impl Service {
-    /// Has the port of `inside` forwarded to it, under the same number.
-    pub async fn forward(&self, inside: SocketAddrV4, lease_s: u32) -> anyhow::Result<()> {
+    /// Has the port `outside` forwarded to `inside`.
+    pub async fn forward(&self, outside: u16, inside: SocketAddrV4, lease_s: u32) -> anyhow::Result<()> {
         let (ip, port) = (inside.ip(), inside.port());
         let arguments = format!(
             "{}<NewInternalPort>{port}</NewInternalPort><NewInternalClient>{ip}</NewInternalClient>\
              <NewEnabled>1</NewEnabled><NewPortMappingDescription>Relay Chain</NewPortMappingDescription>\
              <NewLeaseDuration>{lease_s}</NewLeaseDuration>",
-            outside_port(port)
+            outside_port(outside)
         );
         self.call("AddPortMapping", &arguments).await.map(drop)
     }

@@ -6,6 +6,7 @@ use relay_model::{Footprint, Part};
 use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION, allocated_positions};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
+use super::cgroup;
 use crate::failure::BadInput;
 
 /// Less would not fit one session of ordinary length.
@@ -144,14 +145,12 @@ pub fn length(holding: Holding) -> u16 {
     }
 }
 
-/// The memory that is free, within a container's limit if there is one.
+/// The memory that is free, within a container's or a service's limit if there is one.
 pub fn free_bytes() -> u64 {
     let system = System::new_with_specifics(
         RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()),
     );
-    let limit =
-        system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(limit)
+    system.available_memory().min(cgroup::spare_bytes().unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]

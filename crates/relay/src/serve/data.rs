@@ -31,6 +31,12 @@ impl Data {
     pub fn lock(dir: &Path) -> anyhow::Result<Data> {
         let open = |()| File::options().write(true).create(true).truncate(false).open(dir.join("lock"));
         let file = relay_disk::create_folder(dir, Readers::Usual).and_then(open);
+        // A disk is made read-only after an error, and still has all that its peer comes back with.
+        let file =
+            file.or_else(|error| match relay_disk::is_read_only(&error) && Identity::is_kept_in(dir) {
+                true => File::open(dir.join("lock")).map_err(|_| error),
+                false => Err(error),
+            });
         let file =
             file.with_context(|| format!("cannot write to {}; choose another --data", dir.display()))?;
         // Some file systems have no locks. The search for twins covers those.

@@ -85,8 +85,8 @@ impl Door {
             outside.filter(|_| self.follows_router).into_iter().for_each(&mover);
         }
         match &mut self.mapping {
-            Some(mapping) if self.follows_router => mapping.keep(mover).await,
-            Some(mapping) => mapping.keep(drop).await,
+            Some(mapping) if self.follows_router => mapping.keep(true, mover).await,
+            Some(mapping) => mapping.keep(false, drop).await,
             None => std::future::pending().await,
         }
     }

@@ -100,12 +100,16 @@ pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
     .ok()
 }
 
-/// Whether this machine founded the swarm of `key`, in `data` or with no `--data`, and has deleted the key since it last ran there.
+/// Whether this machine founded the swarm of `key`, in `data` or with no `--data`, and has deleted or replaced the key.
 pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
     let founded =
         relay_disk::state_dir().into_iter().flat_map(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
     founded.flatten().flatten().map(|entry| entry.path()).chain(data.map(PathBuf::from)).any(|folder| {
         let memory = Memory::cached(folder.clone());
+        if memory.has_retired(key) {
+            let kept = memory.label().and_then(|model| kept_key(&folder, &model));
+            return kept.is_none_or(|restored| restored.to_bytes() != key.to_bytes());
+        }
         memory
             .label()
             .filter(|model| memory.had_key(key) && had_own_key(&folder, &memory, model))

@@ -31,7 +31,7 @@ impl Home {
         output: Output,
     ) -> anyhow::Result<Home> {
         let advice = "you have deleted this swarm's key, but the invitation to join by still has it, so nobody would be shut out; \
-                      to make a new key, give no invitation and unset RELAY_JOIN; to stay in the old swarm, leave out --invite";
+                      for the new key, give no invitation and unset RELAY_JOIN; to stay in the old swarm, leave out --invite";
         let shared_key = swarm.key.filter(|_| invites && swarm.is_invited());
         ensure!(!shared_key.is_some_and(|key| founder::has_deleted(key, dir)), BadInput(advice.into()));
         swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
@@ -72,7 +72,7 @@ impl Home {
             // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
             let has_key = kept_key.is_some_and(|key| home.memory.had_key(key));
             if swarm.key.is_none() && !has_key && founder::had_own_key(data.dir(), &home.memory, &label) {
-                home.memory.forget_join();
+                home.memory.retire_key();
             }
             home.founds_by_invitation = !home.memory.has_joined(&label);
             if swarm.key.is_none() && (home.founds_by_invitation || has_key) {

@@ -1,11 +1,13 @@
 //! `relay serve`: volunteers this machine.
 
 pub mod budget;
+mod cgroup;
 mod contribution;
 mod data;
 mod door;
 mod founder;
 mod home;
+mod host_name;
 mod last_span;
 mod offer;
 mod place;
@@ -73,7 +75,7 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use at most this much memory, such as 4GB, besides a tokenizer, and as much of a GPU's [default: half of what is free; 90% on a GPU]
+    /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Send at most this many Mbit/s, and receive at most as many
@@ -129,7 +131,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let is_recalled = args.data.is_some() && place::suits_invitation(&swarm, &memory);
     let usual = (founds_by_invitation && !is_recalled).then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into());
     let listen = args.listen.or(usual);
-    let place = Place::new(listen, args.announce.as_ref(), &swarm, &memory);
+    // The usual place is no choice of hers, and so takes back none of her flags.
+    let earlier = memory.lan().filter(|_| {
+        usual.is_some() && args.listen.is_none() && args.data.is_some() && !swarm.has_named_model()
+    });
+    let lan = args.lan.or(earlier.unwrap_or_default());
+    let place = Place::new(listen, args.announce.as_ref(), lan, &swarm, &memory);
     let place = if founds_by_invitation { place.in_invitation() } else { place };
     let (mut options, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
     if let Some(data) = &data {
@@ -156,9 +163,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let offer = Offer::of(&options);
     let mut door = Door::default();
     if !args.die_with_parent {
-        let wishes = args.wishes(&swarm, if founds_by_invitation { place.listen } else { listen });
+        let wishes = args.wishes(&swarm, &place, if founds_by_invitation { place.listen } else { listen });
         door = Door::open(&mut options, wishes, output).await;
-        if args.lan.port_mapping && !door.is_forwarded() {
+        if place.lan.port_mapping && !door.is_forwarded() {
             output.warn(
                 "no port is forwarded: --port-mapping needs a --listen beyond loopback and a router that agrees, \
                  and gives way to --announce and --no-port-mapping",
@@ -169,7 +176,10 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let is_probed = options.announce.is_none() && !node.is_founder();
     let seeks_address = options.announce.is_none() && options.listen.ip().is_unspecified();
     let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
-    memory.pin_place(&peer, place.listen, place.announce, place.announce_text)?;
+    if let Some((text, announced)) = place.announce_text.clone().zip(place.announce) {
+        tokio::spawn(host_name::follow(text, announced, peer.mover()));
+    }
+    memory.pin_place(&peer, place.listen, place.announce, place.announce_text, place.lan)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
@@ -309,13 +319,13 @@ impl Args {
 
     /// An invitation is for friends elsewhere, and its key keeps all others out. `--listen` alone asks for no more than
     /// this machine's own networks, and with one address for no more than that one's.
-    fn wishes(&self, swarm: &Swarm, listen: Option<SocketAddr>) -> Wishes {
+    fn wishes(&self, swarm: &Swarm, place: &Place, listen: Option<SocketAddr>) -> Wishes {
         let is_for_friends = swarm.key.is_some()
             && (swarm.is_invited() || self.invite)
             && listen.is_none_or(|socket| socket.ip().is_unspecified());
         Wishes {
-            port_mapping: (self.lan.port_mapping || is_for_friends) && !self.lan.no_port_mapping,
-            mdns: (listen.is_some() || swarm.is_invited()) && !self.lan.no_mdns,
+            port_mapping: (place.lan.port_mapping || is_for_friends) && !place.lan.no_port_mapping,
+            mdns: (place.listen.is_some() || swarm.is_invited()) && !place.lan.no_mdns,
         }
     }
 

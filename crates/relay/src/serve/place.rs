@@ -3,10 +3,11 @@
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 
-use relay_net::{JoinAddress, is_private_ip};
+use relay_net::{JoinAddress, is_private_ip, spare_socket};
 
 use super::REVIEW_EVERY;
 use crate::flags::Sockets;
+use crate::lan::Lan;
 use crate::output::Output;
 use crate::swarm::{Memory, Swarm};
 
@@ -16,6 +17,7 @@ pub struct Place {
     pub announce: Option<SocketAddr>,
     /// As its owner wrote it.
     pub announce_text: Option<String>,
+    pub lan: Lan,
     /// Whether `listen` is of this run.
     is_given: bool,
     /// Whether others have been told an address that leads to no other port.
@@ -27,6 +29,7 @@ impl Place {
     pub fn new(
         listen: Option<SocketAddr>,
         announce: Option<&Sockets>,
+        lan: Lan,
         swarm: &Swarm,
         memory: &Memory,
     ) -> Place {
@@ -40,7 +43,19 @@ impl Place {
             memory.has_founded() && announce.is_none() && !is_private_ip(last.ip()) && is_missing(last.ip())
         });
         let last = memory.listen().or(outside.map(|last| (any_ip_like(last), last.port()).into()));
+        // An earlier release may have been told to keep quiet.
+        let earlier = memory.lan().unwrap_or(Lan {
+            no_mdns: last.is_some() && memory.founded_privately().is_none(),
+            ..Lan::default()
+        });
+        // Who names a model says anew whether its swarm is for the internet.
+        let earlier = if swarm.has_named_model() {
+            Lan { no_mdns: earlier.no_mdns, ..Lan::default() }
+        } else {
+            earlier
+        };
         Place {
+            lan: if recalls { lan.or(earlier) } else { lan },
             listen: listen.or(last.filter(|_| recalls)),
             announce,
             announce_text,
@@ -54,7 +69,7 @@ impl Place {
         Place { is_published: true, ..self }
     }
 
-    /// Where to listen. Unless that is given, it is the last run's port if free, so that those who remember this peer find it again.
+    /// Where to listen. Unless that is given, it is the last run's port or else its spare, so that those who remember this peer find it again.
     pub async fn socket(&self, join: &[JoinAddress], memory: &Memory, output: Output) -> SocketAddr {
         let (default, last) = (default_socket(join).ip(), memory.socket());
         let ip = match (self.listen, last) {
@@ -71,7 +86,8 @@ impl Place {
         let chosen = self.listen.filter(|chosen| chosen.port() != 0);
         let wanted = SocketAddr::new(ip, chosen.or(last).map_or(0, |socket| socket.port()));
         let is_needed = chosen.is_some() && self.is_published;
-        if is_needed || TcpListener::bind(wanted).is_ok() { wanted } else { (ip, 0).into() }
+        let mut known = [wanted].into_iter().chain(spare_socket(wanted));
+        known.find(|socket| is_needed || TcpListener::bind(socket).is_ok()).unwrap_or((ip, 0).into())
     }
 }
 

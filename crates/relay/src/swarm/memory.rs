@@ -3,21 +3,24 @@
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
-use relay_net::{Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name};
-use relay_protocol::PeerState;
+use relay_net::{
+    Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, home_of, peer_name,
+};
+use relay_protocol::{Contact, PeerState};
 
 use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
 use crate::flags::{cache_dir, sockets};
+use crate::lan::Lan;
 
 pub const PIN_FILE: &str = "swarm.json";
 /// With this a peer can open its checkpoint while nobody else is up.
@@ -26,6 +29,9 @@ pub const PEERS_FOLDER: &str = "peers";
 
 /// Of the nodes that have answered at named addresses. Older ones are forgotten.
 const MOST_ANSWERED: usize = 8;
+
+/// A peer that can start without its model's web server waits so long for it.
+const WEB_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The default remembers nothing.
 #[derive(Default)]
@@ -110,9 +116,14 @@ impl Memory {
             .map_or(Some(false), |pin| pin.is_own_key)
     }
 
-    /// It is to found a swarm, whichever it had joined.
-    pub fn forget_join(&mut self) {
+    pub fn has_retired(&self, key: SwarmKey) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.retired_keys.contains(&key_hash(key)))
+    }
+
+    /// Its own key is gone. It is to found a swarm with a new one, whichever it had joined.
+    pub fn retire_key(&mut self) {
         if let Some(pin) = &mut self.pin {
+            pin.retired_keys.extend(pin.key_hash.clone());
             (pin.join, pin.answered) = Default::default();
         }
     }
@@ -157,20 +168,37 @@ impl Memory {
     }
 
     /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
+    /// And if its manifest is here too, a slow server is left to [`wait_for_web`](Self::wait_for_web).
     pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
         let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
-        read_outline(spec, pin.and_then(|pin| pin.commit.as_deref()))
+        let commit = pin.and_then(|pin| pin.commit.clone());
+        if pin.is_none() || self.open_fetched(Path::new("")).is_none() {
+            return read_outline(spec, commit.as_deref());
+        }
+        let ((answer, answered), asked) = (mpsc::channel(), spec.clone());
+        thread::spawn(move || drop(answer.send(read_outline(&asked, commit.as_deref()))));
+        answered.recv_timeout(WEB_PATIENCE).unwrap_or_else(|_| {
+            let path = spec.without_secrets().into();
+            Err(ModelError::Unusable { path, problem: "its server has yet to answer".into() })
+        })
     }
 
-    /// If `model` was opened without its files on the web, a thread asks for them until it has them.
+    /// The pinned checkpoint, without its own files.
+    fn open_fetched(&self, weights: &Path) -> Option<Model> {
+        let (pin, manifest) = (self.pin.as_ref()?, read(&self.folder.as_ref()?.join(MANIFEST_FILE))?);
+        Checkpoint::fetched(&pin.model, pin.manifest?, manifest, weights).ok().map(Model::from)
+    }
+
+    /// If `model` was opened without its files, on the web or on a disk that was not mounted yet, a thread asks for them until it has them.
     pub fn wait_for_web(&self, model: Arc<Model>) {
         let is_without = model.checkpoint().is_some_and(|it| it.is_fetched() && !it.is_on_the_web());
-        let Some(Pin { web: Some(spec), commit, .. }) = self.pin.clone().filter(|_| is_without) else {
-            return;
-        };
+        let Some(Pin { web, file, commit, .. }) = self.pin.clone().filter(|_| is_without) else { return };
+        let Some(spec) = web.or(file.map(ModelSpec::Path)) else { return };
         thread::spawn(move || {
             for doublings in 1.. {
-                thread::sleep(Duration::from_secs(1 << doublings.min(8)));
+                // It costs nothing to look for a file that is not there.
+                let is_missing = matches!(&spec, ModelSpec::Path(file) if !file.exists());
+                thread::sleep(Duration::from_secs(1 << doublings.min(if is_missing { 4 } else { 8 })));
                 if let Ok(files) = read_outline(&spec, commit.as_deref())
                     && model.checkpoint().is_some_and(|it| it.set_origin(files).is_ok())
                 {
@@ -182,8 +210,11 @@ impl Memory {
 
     /// The pinned model, if that came from `spec`, whose server has just failed with `error`.
     pub fn open_despite(&self, error: ModelError, spec: &ModelSpec, weights: &Path) -> anyhow::Result<Model> {
-        let pinned = if self.came_from_web(spec) { self.open_model(weights)? } else { None };
-        Ok(pinned.ok_or(error)?)
+        let Some(pinned) = self.open_fetched(weights).filter(|_| self.came_from_web(spec)) else {
+            return Err(error.into());
+        };
+        warn(&error);
+        Ok(pinned)
     }
 
     /// The error for a swarm that runs `theirs`, which is not the pinned model.
@@ -203,11 +234,9 @@ impl Memory {
     /// The pinned model, with fetched weights in `weights`.
     pub fn open_model(&self, weights: &Path) -> anyhow::Result<Option<Model>> {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
-        let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
-        // Without a word, the only holder would wait for weights that nobody has.
-        let warn = |error: &ModelError| {
-            tracing::warn!("{error}; meanwhile its weights must come from --data or other peers")
-        };
+        if pin.manifest.is_none() {
+            return open_built_in(&pin.model).map(Some);
+        }
         let own =
             pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).inspect_err(warn).ok());
         if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
@@ -217,10 +246,7 @@ impl Memory {
                 changed(file.display(), folder)
             );
         }
-        let fetched = || {
-            let manifest = read(&folder.join(MANIFEST_FILE))?;
-            Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
-        };
+        let fetched = || self.open_fetched(weights);
         let with_web = || {
             let (web, model) = (pin.web.as_ref()?, fetched()?);
             self.outline(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
@@ -303,6 +329,11 @@ impl Memory {
         self.pin.as_ref()?.listen
     }
 
+    /// The flags for the local network that it last ran with.
+    pub fn lan(&self) -> Option<Lan> {
+        self.pin.as_ref()?.lan
+    }
+
     /// The `--announce` that a founder last ran with. Other peers ask their swarm, whose word is fresher.
     /// It comes with its text. A host name that cannot be looked up now stands for its last address.
     pub fn announce(&self) -> Option<(SocketAddr, String)> {
@@ -335,6 +366,7 @@ impl Memory {
             commit,
             is_private: node.key.is_some(),
             key_hash: node.key.map(key_hash),
+            retired_keys: self.pin.as_ref().map(|pin| pin.retired_keys.clone()).unwrap_or_default(),
             is_own_key: Some(flags.is_own_key && self.is_binding),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
@@ -342,6 +374,7 @@ impl Memory {
             listen: self.listen(),
             announce: self.pin.as_ref().and_then(|pin| pin.announce),
             announce_text: self.pin.as_ref().and_then(|pin| pin.announce_text.clone()),
+            lan: self.lan(),
         })?;
         self.acquaintances.update(&Vec::from_iter(node.named().cloned()));
         Ok(())
@@ -354,6 +387,7 @@ impl Memory {
         listen: Option<SocketAddr>,
         announce: Option<SocketAddr>,
         announce_text: Option<String>,
+        lan: Lan,
     ) -> anyhow::Result<()> {
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
         let socket = dialed_at.map_or("", |own| &own.0.address.0);
@@ -361,7 +395,7 @@ impl Memory {
             let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
         }
         let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
-        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, ..pin })
+        self.set(Pin { socket: socket.parse().ok(), listen, announce, announce_text, lan: Some(lan), ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.
@@ -388,9 +422,11 @@ impl Memory {
     ) -> anyhow::Result<()> {
         let adverts = client.known_peers().await;
         let present = adverts.iter().filter(|advert| advert.state != PeerState::Gone);
-        let mut peers = Vec::from_iter(present.map(|advert| JoinAddress(advert.contact.clone())));
-        // A relayed peer cannot be joined by.
-        peers.retain(|peer| peer.0.address.0.parse::<SocketAddr>().is_ok());
+        // A relayed peer can be joined by only at its home.
+        let way_in = |Contact { id, address }: &Contact| {
+            Some(JoinAddress::new(*id, address.0.parse().ok().or_else(|| home_of(address))?))
+        };
+        let peers = Vec::from_iter(present.filter_map(|advert| way_in(&advert.contact)));
         self.pin(flags, node)?;
         self.remember(peers).await;
         Ok(())
@@ -455,6 +491,11 @@ impl Memory {
         let _ = (!relay_disk::holds(&path, bytes)).then(save);
         Ok(())
     }
+}
+
+/// Without a word, the only holder would wait for weights that nobody has.
+fn warn(error: &ModelError) {
+    tracing::warn!("{error}; meanwhile its weights must come from --data or other peers");
 }
 
 /// A commit is gone once its history is squashed. The latest may have the same files, which their hashes will show.

@@ -221,7 +221,8 @@ impl Swarm {
         if fallback == Fallback::AnyPeer {
             peers.extend(memory.local_peers_running(info));
         }
-        let mut candidates: Vec<_> = peers.iter().map(JoinTarget::from).collect();
+        let spares = Vec::from_iter(peers.iter().take(MOST_CALLED).filter_map(JoinAddress::on_spare_port));
+        let mut candidates: Vec<_> = peers.iter().chain(&spares).map(JoinTarget::from).collect();
         let mut is_waiting = false;
         let (first, is_alone) = loop {
             let answering = answering(&candidates, self.key, info).await;
@@ -250,8 +251,9 @@ impl Swarm {
             tokio::time::sleep(RETRY_EVERY).await;
         };
         let known = resolved(named, &memory.answered(info)).await;
-        let is_stranger =
-            |peer: &&JoinAddress| peers.contains(peer) && known.iter().all(|it| it.0.id != peer.0.id);
+        let is_stranger = |peer: &&JoinAddress| {
+            (peers.contains(peer) || spares.contains(peer)) && known.iter().all(|it| it.0.id != peer.0.id)
+        };
         let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
         let options = self.options(model, joined(first, known));
         Some((

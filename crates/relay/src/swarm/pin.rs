@@ -9,6 +9,8 @@ use relay_model::{ModelInfo, ModelSpec};
 use relay_net::SwarmKey;
 use serde::{Deserialize, Serialize};
 
+use crate::lan::Lan;
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Pin {
     pub model: String,
@@ -27,6 +29,9 @@ pub struct Pin {
     /// Whether this folder kept that key as a founder's. `join` does not tell, since a founder may come back by a friend's invitation.
     /// Earlier releases did not say.
     pub is_own_key: Option<bool>,
+    /// The hashes of the keys that this folder's founder has replaced, to shut somebody out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_keys: Vec<String>,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     pub join: Vec<String>,
     /// The nodes that have answered at those of `join` that name none, the latest first.
@@ -43,6 +48,9 @@ pub struct Pin {
     /// The same as the user wrote it, so that a host name is looked up again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub announce_text: Option<String>,
+    /// What it was to do on its local network. Earlier releases did not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lan: Option<Lan>,
 }
 
 /// What tells one model from another in the names of files.

@@ -115,13 +115,13 @@ fn unfold_options(fields: &mut Fields) -> Result<Vec<String>, ApiError> {
     Ok(names)
 }
 
-/// Our penalties count every token, unless the model's file names a range. Ollama's can be turned off, or kept to the last few.
+/// Ollama's penalties can be turned off, or kept to the last few tokens. Of ours, only that for repetition has such a range.
 fn limit_penalties(fields: &mut Fields, order: &mut Order) -> Result<(), ApiError> {
     let sampling = &mut order.sampling;
     let range = i64::from(sampling.repetition_penalty_range);
     let other = fields.take::<i64>("repeat_last_n")?.filter(|&window| window == 0 || window != range);
-    if other.is_some() {
-        sampling.repetition_penalty_range = 0;
+    if let Some(window) = other {
+        sampling.repetition_penalty_range = window.clamp(0, i32::MAX.into()) as u32;
     }
     let window = other.unwrap_or(-1);
     let penalties =
@@ -130,10 +130,11 @@ fn limit_penalties(fields: &mut Fields, order: &mut Order) -> Result<(), ApiErro
         (*penalties.0, *penalties.1, *penalties.2) = (1.0, 0.0, 0.0);
     }
     let has_penalty = (*penalties.0, *penalties.1, *penalties.2) != (1.0, 0.0, 0.0);
-    if has_penalty && (1..order.prompts[0].len() as i64 + i64::from(order.max_tokens)).contains(&window) {
+    let counts_all = (*penalties.1, *penalties.2) != (0.0, 0.0);
+    if counts_all && (1..order.prompts[0].len() as i64 + i64::from(order.max_tokens)).contains(&window) {
         return Err(ApiError::bad_field(
             "repeat_last_n",
-            "penalties count all tokens here; give -1, or 0 for no penalty",
+            "`presence_penalty` and `frequency_penalty` count the whole answer here; give -1, or 0 for no penalty",
         ));
     }
     if fields.take("penalize_newline")? == Some(false) && has_penalty {

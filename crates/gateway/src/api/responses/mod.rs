@@ -107,10 +107,11 @@ impl Reply for ResponseObject {
             fixed[name] = value.clone();
         }
         relay_model::drop_kept_text(&mut fixed);
-        let (chat, origins) = input::read_chat(fields)?;
+        let (chat, mut origins) = input::read_chat(fields)?;
         let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();
-        let order = order::for_chat(fields, served, (&chat, "input"), limit)?;
+        let mut order = order::for_chat(fields, served, (&chat, "input"), limit)?;
+        order.schemas.larks = std::mem::take(&mut origins.larks);
         Ok((
             order,
             ResponseObject {

@@ -24,7 +24,11 @@ pub struct Tools {
 
 /// What each function was given as, by its full name.
 #[derive(Default)]
-pub struct Origins(BTreeMap<String, Origin>);
+pub struct Origins {
+    all: BTreeMap<String, Origin>,
+    /// The Lark grammars of custom tools.
+    pub larks: BTreeMap<String, String>,
+}
 
 #[derive(PartialEq)]
 struct Origin {
@@ -95,6 +99,7 @@ impl Tools {
             Some(SEARCH) => (Kind::Search, false),
             _ => (Kind::Function, entry["defer_loading"] == true),
         };
+        let lark = custom_tool::definition(&entry, "lark").filter(|_| kind == Kind::Custom).map(String::from);
         match kind {
             Kind::Function => {}
             Kind::Custom => entry = custom_tool::as_function(&entry)?,
@@ -104,23 +109,25 @@ impl Tools {
         let origin = Origin { kind, name: tool.name.clone(), namespace };
         let full = json!({"name": full_name(origin.namespace.as_deref(), &origin.name)});
         tool.name = Tool::try_from(full).map_err(|problem| ApiError::bad_field("tools", problem))?.name;
-        if self.origins.0.get(&tool.name).is_some_and(|other| *other != origin) {
+        if self.origins.all.get(&tool.name).is_some_and(|other| *other != origin) {
             let problem = format_args!("two different tools have the full name `{}`", tool.name);
             return Err(ApiError::bad_field("tools", problem));
         }
-        self.origins.0.insert(tool.name.clone(), origin);
+        self.origins.all.insert(tool.name.clone(), origin);
+        self.origins.larks.remove(&tool.name);
+        self.origins.larks.extend(lark.map(|lark| (tool.name.clone(), lark)));
         Ok((tool, is_deferred))
     }
 }
 
 impl Origins {
     pub fn kind(&self, call: &ToolCall) -> Kind {
-        self.0.get(&call.name).map_or(Kind::Function, |origin| origin.kind)
+        self.all.get(&call.name).map_or(Kind::Function, |origin| origin.kind)
     }
 
     /// A call as an item of the type that its tool's calls have.
     pub fn item(&self, call: &ToolCall) -> Value {
-        let origin = self.0.get(&call.name);
+        let origin = self.all.get(&call.name);
         let name = origin.map_or(&call.name, |origin| &origin.name);
         let mut item = match self.kind(call) {
             Kind::Function => json!({"type": "function_call", "name": name, "arguments": call.arguments}),

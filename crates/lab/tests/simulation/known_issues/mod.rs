@@ -6,7 +6,7 @@
 
 mod admission;
 mod notices;
-mod seeds;
+pub mod seeds;
 mod waits;
 
 use std::ops::Range;

@@ -9,7 +9,7 @@ fn real() -> Options {
     Options { drafts: true, real_transport: true, patient: true, ..Options::default() }
 }
 
-fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
+pub fn never_show(symptom: Symptom, seeds: &[(u64, Options)]) {
     for redraw in 0..REDRAWS {
         for (seed, options) in seeds {
             let problems = fuzz::trial(*seed, &Options { redraw, ..options.clone() }).unwrap().problems;
@@ -28,9 +28,42 @@ fn no_newcomer_passes_a_starving_session_in_a_storm() {
     never_show(Symptom::Overtaken, &[(620443, real()), (621401, real())]);
 }
 
-// Known issue: journal/bugs/notices-a-hole-goes-unnamed-in-a-cut.md
+fn liars_by_default() -> Options {
+    Options { liars: true, where_possible: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
 #[test]
-#[should_panic(expected = "shows HiddenHole")]
-fn a_hole_that_a_cut_makes_is_named_within_five_seconds() {
-    never_show(Symptom::HiddenHole, &[(611867, Options::default())]);
+#[should_panic(expected = "shows Stuck")]
+fn tokens_that_the_only_holder_contradicts_are_not_replayed_over_and_over() {
+    never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
+}
+
+// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+#[test]
+#[should_panic(expected = "shows LongWait")]
+fn a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long() {
+    never_show(Symptom::LongWait, &[(831365, liars_by_default())]);
+}
+
+fn late() -> Options {
+    Options { drafts: true, real_transport: true, late: true, ..Options::default() }
+}
+
+// Known issue: journal/bugs/notices-a-late-answer-passes-for-a-fault.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_sound_chain_on_slow_connections_is_told_of_no_repair_and_no_hole() {
+    never_show(
+        Symptom::NotExplicit,
+        &[(912169, real()), (941127, late()), (912113, real()), (941207, late())],
+    );
+}
+
+// Known issue: journal/bugs/admission-a-prompt-that-moves-loses-its-turn.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_long_prompt_on_very_slow_peers_has_its_first_token_in_time() {
+    let drafts = Options { drafts: true, ..Options::default() };
+    never_show(Symptom::NotExplicit, &[(910371, real()), (920026, drafts)]);
 }

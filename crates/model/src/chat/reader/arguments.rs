@@ -41,8 +41,12 @@ impl Arguments {
         let json = word.or_else(|| Json::parse(text).filter(|_| may_be_json).map(|json| json.compact()));
         let string = json!(text).to_string();
         let Some(json) = json else { return self.begin(key) + &self.more(string) };
-        let value = serde_json::from_str::<Value>(&json).ok().filter(|_| !tags.mark_strings());
-        match value.map_or(ValueKind::Json, |value| parameters.kind_of(key, text, &value)) {
+        let kind = match serde_json::from_str::<Value>(&json) {
+            _ if tags.mark_strings() => ValueKind::Json,
+            Ok(value) => parameters.kind_of(key, text, &value),
+            Err(_) => parameters.kind_of_unheld(key, text),
+        };
+        match kind {
             ValueKind::Either if self.held.len() < MOST_HELD => {
                 self.held.push((key.into(), [json, string]));
                 String::new()

@@ -24,7 +24,10 @@ enum State {
     /// The rest are for arguments in tags.
     BeforeKey,
     Key,
+    /// After this key, whose value may begin with the format's wrapper.
+    BeforeValue(String, ValueKind),
     Text,
+    WrappedText,
     /// After this key, whose value is JSON or one of the template's words.
     BeforeJson(String),
     Json(JsonScanner),
@@ -94,13 +97,27 @@ impl CallReader {
                 *json += &std::mem::take(&mut self.arguments).end(format.parameters(&self.tool));
                 State::AfterCall
             }
-            State::Key => self.read_key(format, tags, unread, json)?,
-            State::Text => {
-                let mut text = String::new();
-                let end = unread.move_until(&value_ends, &mut text);
-                let quoted = json!(text).to_string();
-                *json += &self.arguments.more(quoted[1..quoted.len() - usize::from(end.is_none())].into());
-                end.map(|()| State::AfterValue)?
+            State::Key => self.read_key(format, tags, unread)?,
+            State::BeforeValue(key, kind) => {
+                let start = Vec::from_iter(tags.wrapper.iter().map(|[start, _]| start));
+                let is_wrapped = unread.is_at(&start)?;
+                unread.skip(&start);
+                match kind {
+                    ValueKind::Json if !is_wrapped => State::BeforeJson(std::mem::take(key)),
+                    ValueKind::Either if !is_wrapped => {
+                        State::Undecided { key: std::mem::take(key), text: String::new() }
+                    }
+                    _ => {
+                        *json += &(self.arguments.begin(key) + &self.arguments.more("\"".into()));
+                        if is_wrapped { State::WrappedText } else { State::Text }
+                    }
+                }
+            }
+            State::Text => self.read_text(&value_ends, unread, json).map(|()| State::AfterValue)?,
+            State::WrappedText => {
+                let [_, end] = tags.wrapper.as_ref()?;
+                self.read_text(&[&[end, value_ends[0]].concat()], unread, json)?;
+                unread.skip(&[end]).map(|_| State::AfterValue)?
             }
             State::BeforeJson(key) if unread.is_at(&["{", "[", "\""])? => {
                 *json += &self.arguments.begin(key);
@@ -129,13 +146,16 @@ impl CallReader {
         })
     }
 
-    fn read_key(
-        &mut self,
-        format: &AnswerFormat,
-        tags: &ArgumentTags,
-        unread: &mut Unread,
-        json: &mut String,
-    ) -> Option<State> {
+    /// Reads a string's letters. `None` until one of its `ends` is next.
+    fn read_text(&mut self, ends: &[&str], unread: &mut Unread, json: &mut String) -> Option<()> {
+        let mut text = String::new();
+        let end = unread.move_until(ends, &mut text);
+        let quoted = json!(text).to_string();
+        *json += &self.arguments.more(quoted[1..quoted.len() - usize::from(end.is_none())].into());
+        end
+    }
+
+    fn read_key(&self, format: &AnswerFormat, tags: &ArgumentTags, unread: &mut Unread) -> Option<State> {
         let before_value = [tags.before_json.as_str(), &tags.before_string];
         let key = unread.take_whole(&before_value)?;
         let is_marked_as_string = unread.skip(&before_value) == Some(1);
@@ -144,13 +164,6 @@ impl CallReader {
             true => ValueKind::Json,
             false => format.parameters(&self.tool).kind(&key),
         };
-        Some(match kind {
-            ValueKind::Text => {
-                *json += &(self.arguments.begin(&key) + &self.arguments.more("\"".into()));
-                State::Text
-            }
-            ValueKind::Json => State::BeforeJson(key),
-            ValueKind::Either => State::Undecided { key, text: String::new() },
-        })
+        Some(State::BeforeValue(key, kind))
     }
 }

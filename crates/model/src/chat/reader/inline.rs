@@ -16,6 +16,8 @@ pub enum InlineReader {
     FirstText,
     /// A call may yet begin.
     Text,
+    /// A bare call may yet end the turn, on a line of its own. It would begin with one of these.
+    Words(Vec<String>),
     /// No call can begin any more.
     OnlyText,
     Calls(CallReader),
@@ -51,6 +53,10 @@ impl InlineReader {
             (Self::BeforeText, _) => unread.skip_line_breaks().map(|()| Self::FirstText)?,
             (Self::FirstText, _) => (!may_be_python(format, unread)).then_some(Self::Text)?,
             (Self::Text, _) => Self::after_text(format, unread, parts)?,
+            (Self::Words(heads), _) => {
+                unread.move_short_of(&Vec::from_iter(heads.iter().map(String::as_str)), &mut parts.text);
+                return None;
+            }
             (Self::Calls(calls), _) => return calls.step(format, unread, parts),
             _ => {
                 parts.text += &unread.take_all();
@@ -65,6 +71,7 @@ impl InlineReader {
         let calls = match self {
             Self::Thoughts if is_whole => unbound::after_thoughts(&rest, format),
             Self::FirstText if is_whole => unbound::in_python(&rest, format),
+            Self::Words(heads) if is_whole => unbound::after_words(&rest, heads, format),
             _ => None,
         };
         calls.unwrap_or_else(|| match self {
@@ -112,7 +119,9 @@ impl InlineReader {
         let ([openings, middles], names) =
             (calls.around_bare_name(), Vec::from_iter(format.tool_names().map(String::from)));
         let Some(taken) = unread.skip_in_turn(&[&openings, &names, &middles])? else {
-            return Some(Self::OnlyText);
+            let heads =
+                names.iter().flat_map(|name| openings.iter().map(move |it| format!("\n{it}{name}\"")));
+            return Some(Self::Words(heads.collect()));
         };
         parts.calls.push(CallPiece::Begin(names[taken[1]].clone()));
         Some(Self::Calls(CallReader::after_head()))

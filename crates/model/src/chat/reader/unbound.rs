@@ -1,9 +1,10 @@
-//! Finds calls where no grammar has bound them: at the end of thoughts that were never closed, and in Python's syntax.
+//! Finds calls where no grammar has bound them: at the end of thoughts that were never closed, as bare JSON after words, and in Python's syntax.
 //!
 //! Until the turn ends, such a call may be a draft or an example, so a grammar must not lead the model into it. It counts only if the
 //! turn ends with it, and if a grammar would have allowed its tool and its arguments.
 
 use super::calls::CallReader;
+use super::inline::InlineReader;
 use super::{CallPiece, Parts, Unread, pythonic};
 use crate::chat::AnswerFormat;
 
@@ -28,6 +29,18 @@ pub fn after_thoughts(thoughts: &str, format: &AnswerFormat) -> Option<Parts> {
             (unread.take_all().trim_end() == calls.close).then_some(parts)
         })
         .filter(|parts| are_allowed(parts, format))
+}
+
+/// Splits `text` into the bare call with which it ends, and what came before. Each of `heads` is a line break and a call's start.
+pub fn after_words(text: &str, heads: &[String], format: &AnswerFormat) -> Option<Parts> {
+    let close = &format.calls.as_ref()?.close;
+    heads.iter().flat_map(|head| text.rmatch_indices(head)).take(MOST_TRIES).find_map(|(start, _)| {
+        let (mut reader, mut unread) = (InlineReader::Text, Unread::default());
+        let mut parts = Parts { text: text[..start].trim_end().into(), ..Parts::default() };
+        unread.push(&text[start + 1..]);
+        while reader.step(format, &mut unread, &mut parts).is_some() {}
+        (unread.take_all().trim() == close && are_allowed(&parts, format)).then_some(parts)
+    })
 }
 
 /// The calls of an answer that is nothing but `[f(a=1), g()]`.

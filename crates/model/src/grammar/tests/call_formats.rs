@@ -101,3 +101,52 @@ fn kimi_names_a_call_only_in_its_id() {
         assert!(prompt.contains(&history), "{prompt}");
     }
 }
+
+#[test]
+fn olmo_s_marker_opens_a_call_though_its_instructions_name_it() {
+    let call = "<function_calls>{{ f.name }}({% for k, v in f.arguments | items %}{{ k }}={{ v | tojson }}{% endfor %})</function_calls>";
+    let olmo = Family::new(&template(&format!("Call within <function_calls> tags.{TOOLS}"), call, ""));
+    assert_eq!(olmo.read(&with_city(), r#"<function_calls>f(city="Oslo")</function_calls>"#), None);
+    let led = format!("<function_calls>\n{{\"name\": \"f\", \"arguments\": {}}}\n</tool_call>", oslo().1);
+    assert_eq!(olmo.read(&with_city(), &led), called("", "", &[oslo()]));
+}
+
+#[test]
+fn minicpm_s_cdata_is_no_part_of_a_string() {
+    let argument = "'<param name=\"' + k + '\">' + ('<![CDATA[' + v + ']]>' if v is string and '<' in v else text) + '</param>'";
+    let minicpm = in_tags("'<function name=\"' + f.name + '\">'", argument, "'</function>'", "");
+    let read = |schema: &Value, written: &str| {
+        let request = with_tools(json!({"properties": {"x": schema, "n": {"type": "integer"}}}));
+        let call = format!(
+            r#"<function name="f"><param name="x">{written}</param><param name="n">1</param></function>"#
+        );
+        minicpm.read(&request, &call)
+    };
+    let with_x = |x: Value| called("", "", &[("f", json!({"x": x, "n": 1}))]);
+    let texts = ["a < b\n", "</param>", "a[b[0]]>1]", "7", ""];
+    for schema in [json!({"type": "string"}), json!({}), json!({"maxLength": 10}), json!({"enum": texts})] {
+        for text in texts {
+            assert_eq!(read(&schema, &format!("<![CDATA[{text}]]>")), with_x(text.into()), "{schema}");
+        }
+        assert_eq!(read(&schema, texts[2]), with_x(texts[2].into()));
+        assert_eq!(read(&schema, ""), with_x("".into()));
+        assert_eq!(read(&schema, "<![CDATA[7"), None);
+    }
+    assert_eq!(read(&json!({}), "7"), with_x(7.into()));
+    for schema in [json!({"type": "integer"}), json!({"enum": ["a"]})] {
+        assert_eq!(read(&schema, "<![CDATA[7]]>"), None);
+    }
+}
+
+// Known issue: journal/bugs/grammar-minicpm-s-lists-must-be-json.md
+#[test]
+#[should_panic(expected = "left: None")]
+fn a_list_may_be_written_as_python_does_if_the_template_writes_it_so() {
+    let minicpm =
+        in_tags("'<function ' + f.name + '>'", "'<param ' ~ k ~ '>' ~ v ~ '</param>'", "'</function>'", "");
+    let request = with_tools(json!({"properties": {"x": {"type": "array"}}}));
+    assert_eq!(
+        minicpm.read(&request, "<function f><param x>['a']</param></function>"),
+        called("", "", &[("f", json!({"x": ["a"]}))])
+    );
+}

@@ -1,5 +1,6 @@
 //! Each family's markup, from its template to the parts of an answer. The templates here keep only the markup.
 
+mod arguments;
 mod call_formats;
 mod drafts;
 mod key_order;
@@ -281,6 +282,15 @@ fn bare_json_is_a_call_only_at_the_start_and_may_have_a_type() {
     for start in ["{", r#"{"type": "function", "#] {
         assert_eq!(llama.read(&with_city(), &format!("{start}{rest}")), called("", "", &[oslo()]));
         assert_eq!(llama.read(&with_city(), &format!(r#"{start}"name": "f", "parameters": {{}}}}"#)), None);
+        // A tool that nobody offered is never called. Where words are allowed, these are words.
+        let mut forced = with_city();
+        forced["tool_choice"] = "required".into();
+        for unknown in
+            [format!(r#"{start}"name": "h""#), format!("{start}{}", rest.replace("\"f\"", "\"h\""))]
+        {
+            assert_eq!(llama.read(&with_city(), &unknown), said("", &unknown));
+            assert_eq!(llama.read(&forced, &unknown), None);
+        }
     }
     assert_eq!(llama.read(&with_city(), &format!("{{{{{rest}")), said("", &format!("{{{{{rest}")));
 }
@@ -348,6 +358,25 @@ fn what_tags_cannot_enforce_is_refused_unless_the_tool_is_lax() {
         );
         request["tools"][0]["strict"] = false.into();
         assert!(coder.compile(&request).is_ok());
+    }
+}
+
+#[test]
+fn tags_enforce_a_pattern_and_a_reference_to_the_whole_schema() {
+    let coder = qwen3_coder();
+    for (schema, valid, value, invalid) in [
+        (json!({"type": "string", "pattern": "a"}), "bab", json!("bab"), ["b", "", "7"]),
+        (json!({"$ref": "#"}), r#"{"x": {}}"#, json!({"x": {}}), [r#"{"x": 1}"#, r#"{"x": {"x": []}}"#, "a"]),
+    ] {
+        let request = with_tools(json!({"properties": {"x": schema}}));
+        let read = |text| {
+            let call = format!(
+                "<tool_call>\n<function=f>\n<parameter=x>\n{text}\n</parameter>\n</function>\n</tool_call>"
+            );
+            coder.read(&request, &call)
+        };
+        assert_eq!(read(valid), called("", "", &[("f", json!({"x": value}))]));
+        assert_eq!(invalid.map(read), [None, None, None]);
     }
 }
 

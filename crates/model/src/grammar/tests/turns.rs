@@ -155,3 +155,38 @@ fn json_goes_on_from_where_the_caller_has_left_it() {
         assert_eq!(own.for_drafts().allowed_after(&[], 256), own.allowed(256));
     }
 }
+
+#[test]
+fn a_forced_bare_call_has_all_the_spellings_of_a_free_one() {
+    let llama = llama3();
+    let indented = "{\n    \"name\": \"f\",\n    \"parameters\": {\n        \"city\": \"Oslo\"\n    }\n}";
+    let tagged = format!("<|python_tag|>{BARE_CALL}");
+    for choice in [json!("auto"), json!("required"), json!({"name": "f"})] {
+        let request = with(with_city(), "tool_choice", choice.clone());
+        for call in
+            [indented, &tagged, &BARE_CALL.replace(' ', ""), &BARE_CALL.replace("parameters", "arguments")]
+        {
+            assert_eq!(llama.read(&request, call), called("", "", &[oslo()]), "{choice} {call}");
+        }
+        assert_eq!(llama.read(&request, "Yes.").is_some(), choice == "auto");
+    }
+}
+
+#[test]
+fn a_bare_call_after_words_counts_only_if_the_turn_ends_with_it() {
+    let llama = llama3();
+    assert_eq!(llama.read(&with_city(), &format!("Sure.\n\n{BARE_CALL}")), called("", "Sure.", &[oslo()]));
+    let example = format!("As in\n{BARE_CALL}\nor so.");
+    assert_eq!(
+        llama.read(&with_city(), &format!("{example}\n{BARE_CALL}\n")),
+        called("", &example, &[oslo()])
+    );
+    for text in [
+        example,
+        format!("```\n{BARE_CALL}\n```"),
+        format!("So\n{}", BARE_CALL.replace("\"Oslo\"", "1")),
+        "So \n".into(),
+    ] {
+        assert_eq!(llama.read(&with_city(), &text), said("", &text));
+    }
+}

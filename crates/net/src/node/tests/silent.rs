@@ -12,9 +12,9 @@ use crate::settings::USER_TIMEOUT;
 /// The socket that node 1 talks to, and the task that passes bytes on.
 type Connection = (Socket, JoinHandle<()>);
 
-/// The way from node 1 to node 0.
+/// The way from node 1 to node 0, and a lock that new connections wait for.
 #[derive(Clone, Default)]
-struct Router(Arc<Mutex<Vec<Connection>>>);
+struct Router(Arc<Mutex<Vec<Connection>>>, Arc<tokio::sync::Mutex<()>>);
 
 impl Router {
     async fn between_a_client_and_a_peer() -> (Router, TestSwarm) {
@@ -28,9 +28,10 @@ impl Router {
         let peer: SocketAddr = test_swarm.adverts[0].contact.address.0.parse().unwrap();
         let door = listener.local_addr().unwrap();
         test_swarm.adverts[0].contact = JoinAddress::new(test_swarm.id(0), door).0;
-        let connections = router.0.clone();
+        let Router(connections, lock) = router.clone();
         tokio::spawn(async move {
             while let Ok((mut inner, _)) = listener.accept().await {
+                drop(lock.lock().await);
                 let mut outer = TcpStream::connect(peer).await.unwrap();
                 let socket = SockRef::from(&inner).try_clone().unwrap();
                 // Neither end is told when the task is stopped.
@@ -104,6 +105,30 @@ async fn a_node_that_acknowledges_and_does_not_answer_is_not_dialed_again() {
     test_swarm.send(1, 0, 2);
     test_swarm.run_for(Duration::from_secs(3)).await;
     assert!(router.connections() == before && test_swarm.node(1).machine.inputs.is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_client_asks_again_on_the_new_connection_if_the_old_one_acknowledges_again_and_has_brought_nothing()
+{
+    let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
+    let peer = test_swarm.id(0);
+    router.pass_nothing_on();
+    router.drop_packets();
+    let old = Vec::from_iter(router.0.lock().unwrap().iter().map(|it| it.0.try_clone().unwrap()));
+    let door = router.1.lock().await;
+    test_swarm.send(1, 0, 2);
+    while !test_swarm.node(1).wire.waits_for(peer) {
+        test_swarm.run_for(Duration::from_millis(20)).await;
+    }
+    old.iter().for_each(|socket| socket.detach_filter().unwrap());
+    while old.iter().all(|socket| socket.peek(&mut [std::mem::MaybeUninit::uninit()]).is_err()) {
+        test_swarm.run_for(Duration::from_millis(20)).await;
+    }
+    test_swarm.run_for(Duration::from_millis(100)).await;
+    drop(door);
+    assert!(matches!(test_swarm.input(0).await, Input::Lost(_)));
+    assert_eq!(test_swarm.receive(0).await, 2);
 }
 
 #[cfg(target_os = "linux")]

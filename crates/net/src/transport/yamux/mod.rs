@@ -205,7 +205,13 @@ impl Drop for Stream {
 
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut [u8]) -> Poll<io::Result<usize>> {
-        self.with_session(|session| session.read(self.id, out, cx.waker())).map(Ok)
+        self.with_session(|session| {
+            session.read(self.id, out, cx.waker()).map(|read| match session.ended {
+                // An ordinary end would say that the other side has closed it.
+                Some(why @ io::ErrorKind::TimedOut) if read == 0 && !out.is_empty() => Err(why.into()),
+                _ => Ok(read),
+            })
+        })
     }
 }
 

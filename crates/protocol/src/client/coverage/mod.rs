@@ -186,7 +186,9 @@ impl Coverage {
             && self.hindered_at.is_none_or(|at| now - at > HOLE_NOTICE)
             && watch.unproven_for(now, query.since) >= 2 * PROOF_ROUND_TRIPS * view.far_round_trip;
         let is_hole = if query.is_told {
-            could_prove || watch.has_gaps() || watch.was_silent(WHOLE_FOR)
+            let lately = now.saturating_sub(LATELY_SEEN);
+            let is_away = watch.lacking().is_some_and(|it| !self.presences.have_returned(it, lately));
+            could_prove || watch.has_gaps() || watch.was_silent(WHOLE_FOR) || is_away
         } else {
             // The proof may only be held up by queues. In a hole late answers do not last, but replays may keep the downlink full.
             let is_overtaken = |since| self.presences.have_answered_since(since + WHOLE_FOR);

@@ -139,6 +139,14 @@ impl Presences {
         holes(blocks, answering.map(|it| it.span)).is_empty()
     }
 
+    /// Whether each of `blocks` has a holder that has answered a question from after that `time`, or has gone on answering since its
+    /// return. Any other may have died behind the cut that held its answers up.
+    pub(super) fn have_returned(&self, blocks: Span, time: Time) -> bool {
+        let back =
+            self.peers.values().filter(|it| it.until > time || it.answered - it.returned >= NOTABLE_PAUSE);
+        holes(blocks, back.map(|it| it.span)).is_empty()
+    }
+
     /// Whether any peer has answered a question from after that `time`, so that answers to earlier ones have had their turn on the downlink.
     pub(super) fn have_answered_since(&self, time: Time) -> bool {
         self.peers.values().any(|it| it.until > time)

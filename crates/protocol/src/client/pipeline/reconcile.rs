@@ -75,7 +75,8 @@ impl Pipeline {
         if self.replicas.cut_back_orphans(now, shared) {
             self.replan_by(now + SOONEST_REPLAN);
         }
-        if self.is_target_ready(shared, progress.length())
+        if !self.must_apply_for_target(progress)
+            && self.is_target_ready(shared, progress.length())
             && !self.turn_down_late_start(now, shared, progress)
         {
             self.switch(now, shared, progress);
@@ -327,6 +328,15 @@ impl Pipeline {
             self.replan_by(now);
             self.plan(now, shared, progress);
         }
+    }
+
+    /// Whether a verified session migrates to a standby that has yet to be asked for room. Asked with a repair's urgency, its peer
+    /// would give away a place that is kept for the chains of a lost holder.
+    fn must_apply_for_target(&self, progress: &Progress<'_>) -> bool {
+        progress.chains > 1
+            && self.target_class != Class::Repair
+            && !(self.state.is_broken() || self.state.is_recovering())
+            && self.replicas.iter().any(|it| it.purpose == Purpose::Target && it.was_standby())
     }
 
     /// The target replaces a broken route as soon as it is granted, and any other once it has caught up, so that a migration or a

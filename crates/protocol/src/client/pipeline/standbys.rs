@@ -75,6 +75,7 @@ pub(super) fn wanted(
         let is_long = shared.cost_model.load(&hop.advert).must_be_warm(hop.span, progress.length());
         let ready = is_long.then(|| Cover { must_be_ready: true, ..cover }.choose());
         let (standbys, is_lacking) = ready.filter(|it| it.0.is_some()).unwrap_or_else(|| cover.choose());
+        let standbys = standbys.or_else(|| is_lacking.then(|| cover.lone_half())?);
         if is_lacking {
             is_any_lacking = true;
             shared.probe_returned_holders(now, hop.span);
@@ -109,6 +110,13 @@ impl Cover<'_> {
         let whole = self.copy_of(self.hop.span);
         let is_as_it_is = |it: &Chosen| self.replica(it).is_some_and(|replica| replica.span == it.span);
         if whole.as_ref().is_some_and(is_as_it_is) { None } else { halves() }.or(whole.map(|it| vec![it]))
+    }
+
+    /// The copy of one side of its tap, while nobody takes the other. It still halves a repair, and would be slow to fill again.
+    fn lone_half(&self) -> Option<Vec<Chosen>> {
+        let has_rows = |it: &Chosen| self.replica(it).is_some_and(Replica::has_rows);
+        let mut parts = self.hop.span.split(self.hop.tap?).into_iter();
+        Some(vec![parts.find_map(|part| self.copy_of(part).filter(has_rows))?])
     }
 
     /// Other standbys, and whether it lacks some that it should have. New ones are opened only if losing the hop's peer would otherwise
@@ -266,6 +274,19 @@ mod tests {
     fn both_standbys_of_a_hop_that_nobody_else_holds_whole_read_the_route() {
         let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
         assert_eq!(rig.standbys(), [(2, FRONT, None), (3, BACK, Some(1))]);
+    }
+
+    #[test]
+    fn the_copy_of_one_half_stays_while_the_other_has_no_holder() {
+        let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
+        rig.standbys();
+        rig.send_specs();
+        rig.answer(2, 1, LENGTH - 1, 0);
+        rig.shared.detector.on_lost(Time::ZERO, id(3));
+        rig.standbys();
+        rig.pipeline.replicas.close_unneeded(Time::ZERO, &mut rig.shared, LENGTH, false);
+        assert_eq!(rig.standbys(), [(2, FRONT, None)]);
+        assert!(wanted(Time::ZERO, &mut rig.shared, &progress(), rig.pipeline.context()).1);
     }
 
     #[test]

@@ -703,7 +703,7 @@ impl Replica {
     /// Tells its peer that it is no longer needed. With `retain`, the peer keeps its KV cache while there is room.
     pub fn close(&self, now: Time, shared: &mut Shared, retain: bool) {
         if self.phase != Phase::Cached {
-            shared.outbox.reply(now, self.peer(), Message::Close { id: self.id, retain });
+            shared.close(now, &self.advert, self.id, retain, self.is_granted() && !self.was_standby());
         }
     }
 }

@@ -10,6 +10,7 @@ mod notices;
 mod own_time;
 mod pace;
 mod replay_progress;
+mod second_holder;
 mod stall;
 mod standstill;
 mod stream;
@@ -60,6 +61,8 @@ pub(super) struct Session {
     own_time: OwnTime,
     /// When the client itself last kept it from starting.
     held_back: Time,
+    /// When it last told its peers that it waits for a second holder.
+    released_peers: Time,
     /// When its route last changed.
     rerouted: Time,
     /// Whether it was long without a first chain.
@@ -94,6 +97,7 @@ impl Session {
             prefilled: 0,
             own_time: OwnTime::default(),
             held_back: now,
+            released_peers: now,
             rerouted: now,
             is_late_to_start: false,
             next_chains: Vec::new(),
@@ -381,6 +385,9 @@ impl Session {
                 retained,
                 lineage,
             );
+        }
+        if self.stream.is_open_ended && self.stream.delivered() > 0 {
+            shared.answer_lengths.on_ended(self.stream.delivered());
         }
         self.stream.phase = Phase::Closed;
         self.notices.set_stall(None);

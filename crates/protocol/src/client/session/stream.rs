@@ -19,6 +19,8 @@ use crate::{Class, NodeConfig, NodeId, Request, SessionId, Span, Time};
 const OPENING_ROUND_TRIPS: u32 = 6;
 /// In a verified session one chain must not get far ahead of the other.
 const VERIFIED_WINDOW: u32 = 4;
+/// However long earlier answers were, so many that name no limit fit a KV cache at first. Any of them may end after a line.
+const FEWEST_OPEN_ENDED: u32 = 8;
 
 pub(super) struct Stream {
     pub id: SessionId,
@@ -42,6 +44,8 @@ pub(super) struct Stream {
     pub has_starved: bool,
     /// See [`Progress::reserves_limit`].
     pub reserves_limit: bool,
+    /// See [`Progress::usual_length`].
+    usual_length: u32,
     /// See [`Progress::most_room`].
     pub most_room: Option<u32>,
     /// Its request was for as much of the model's context as fits.
@@ -50,6 +54,8 @@ pub(super) struct Stream {
     pub chains: u32,
     /// The only holders with room for its limit would not serve it.
     was_let_down: bool,
+    /// It was let in with no room for a limit.
+    pub is_open_ended: bool,
     is_sure_to_last: bool,
     ticket: u32,
 }
@@ -75,6 +81,8 @@ impl Stream {
             is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty()) && !names_no_limit,
             names_no_limit,
             reserves_limit: false,
+            usual_length: 0,
+            is_open_ended: false,
             was_let_down: false,
             most_room: None,
             chains: 1 + u32::from(request.verified),
@@ -114,6 +122,20 @@ impl Stream {
             && !self.names_no_limit
             && !self.was_let_down
             && self.fits_limit(shared, shared_blocks, |_| true) == Some(true);
+        self.is_open_ended = !self.reserves_limit && !self.is_sure_to_last;
+        self.usual_length = self.find_usual_length(shared, shared_blocks).unwrap_or(0);
+    }
+
+    fn find_usual_length(&self, shared: &Shared, shared_blocks: &[Span]) -> Option<u32> {
+        let tokens = shared.answer_lengths.usual().filter(|_| self.is_open_ended)?;
+        let blocks = Span::new(0, shared.config.model.blocks);
+        let most = shared.most_room(blocks, self.chains as usize, shared_blocks, |_| true)?;
+        Some((self.length() + tokens.min(most / FEWEST_OPEN_ENDED)).min(most))
+    }
+
+    /// Stops asking room for more than it is likely to need soon. True if it did.
+    pub fn give_up_reserved_room(&mut self) -> bool {
+        std::mem::take(&mut self.reserves_limit) | (std::mem::take(&mut self.usual_length) > 0)
     }
 
     /// Gives up the room for its limit if that rules out all holders but those that have `let_it_down`. True if it has.
@@ -180,6 +202,7 @@ impl Stream {
             may_start: true,
             is_sure_to_last: self.is_sure_to_last,
             reserves_limit: self.reserves_limit,
+            usual_length: self.usual_length,
             most_room: self.most_room,
             is_sampling: self.is_sampling(),
             chains: self.chains,

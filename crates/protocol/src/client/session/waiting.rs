@@ -52,7 +52,7 @@ impl Session {
             && self.verifier.meets_a_shortage()
         {
             // A session under way would rather go on in the room that there is than wait for all that it may need.
-            if std::mem::take(&mut self.stream.reserves_limit) {
+            if self.stream.give_up_reserved_room() {
                 self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
             }
             self.fit_room_to_holders(now, shared);
@@ -64,12 +64,16 @@ impl Session {
         // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.
         if let (WaitReason::Refused { blocks, .. }, 1..) = (reason, self.stream.delivered()) {
             self.keep_newcomers_out(now, shared, blocks);
+            self.let_peers_move(now, shared, blocks);
         }
         if self.stream.delivered() == 0 {
             self.explain_first_wait(now, shared, reason);
         } else if waited >= notice_after {
             let stall = self.notices.name(now, reason, self.verifier.queue(now, shared));
             self.count_starvation(now, shared, stall);
+            if let Stall::NoWitness(blocks) = stall {
+                self.let_peers_move(now, shared, blocks);
+            }
             if self.notices.announce(stall) {
                 self.tell(now, shared, SessionEvent::Stalled(stall));
             }
@@ -254,6 +258,13 @@ impl Session {
                         && let Some(blocks) = self.notices.recent_lack(now) =>
                 {
                     GenerateError::NoWitness { blocks }
+                }
+                // A second holder that it lacks just now would not have stopped it.
+                (busy @ GenerateError::Busy { .. }, _)
+                    if matches!(reason, WaitReason::Refused { is_full: true, .. })
+                        && self.stream.request.trusts_sole_holders =>
+                {
+                    busy
                 }
                 (error, _) => self.verifier.explain(shared, error),
             };

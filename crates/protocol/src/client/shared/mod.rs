@@ -1,6 +1,8 @@
 //! What a client's sessions have in common: its view of the swarm, its estimates, and its way out.
 
+mod answer_lengths;
 mod cache_sizes;
+mod closes;
 mod downlink_turns;
 mod probing;
 mod starvation;
@@ -8,7 +10,9 @@ mod thin_links;
 
 use std::time::Duration;
 
+use self::answer_lengths::AnswerLengths;
 pub(super) use self::cache_sizes::Ceiling;
+use self::closes::Closes;
 use self::downlink_turns::DownlinkTurns;
 use self::starvation::Starvation;
 use self::thin_links::BulkWindows;
@@ -50,6 +54,7 @@ pub(super) struct Shared {
     pub census: Census,
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
+    pub answer_lengths: AnswerLengths,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub random: Streams,
     pub secret: Secret,
@@ -70,6 +75,7 @@ pub(super) struct Shared {
     /// One reporter's alarms have a peer asked about as often as renewals do anyway.
     alarms: NewsLimit,
     starvation: Starvation,
+    closes: Closes,
     turns: DownlinkTurns,
     bulk_windows: BulkWindows,
     pub slow_start: SlowStart,
@@ -90,6 +96,7 @@ impl Shared {
             census: Census::default(),
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::new(config.position_bytes),
+            answer_lengths: AnswerLengths::default(),
             outbox: Outbox::new(&config),
             random: Streams::new(config.seed),
             secret: Secret::of_node(&*config.keys, config.seed),
@@ -102,6 +109,7 @@ impl Shared {
             health_changes: Vec::new(),
             alarms: NewsLimit::new(RENEWAL_PERIOD),
             starvation: Starvation::default(),
+            closes: Closes::default(),
             bulk_windows: BulkWindows::default(),
             turns: DownlinkTurns::default(),
             slow_start: SlowStart::default(),
@@ -170,6 +178,9 @@ impl Shared {
 
     /// The same, with some `grace` beyond the usual deadline.
     pub fn ask_patiently(&mut self, now: Time, advert: &Advert, message: Message, grace: Duration) {
+        if matches!(&message, Message::Spec(spec) | Message::HookedSpec { spec, .. } if spec.open.is_some()) {
+            self.repeat_closes(now, advert);
+        }
         self.outbox.send(now, &advert.contact, message);
         self.budget.on_question(now);
         self.detector.expect(
@@ -198,6 +209,11 @@ impl Shared {
         }
     }
 
+    /// When that last happened.
+    pub fn last_heard(&self) -> Time {
+        self.answers.map_or(Time::ZERO, |(_, last)| last)
+    }
+
     /// Whether the swarm has answered after `since`, and has been answering for long enough to have named its holders.
     pub fn is_in_touch(&self, now: Time, since: Time) -> bool {
         self.answers.is_some_and(|(first, last)| {
@@ -211,6 +227,7 @@ impl Shared {
     }
 
     pub fn on_answer(&mut self, now: Time, peer: NodeId, asked: Option<Time>) {
+        self.settle_closes(now, peer);
         self.bulk_windows.on_answer(peer, asked);
         self.discovery.observe_answer(now, peer);
         if let Some(asked) =
@@ -318,6 +335,8 @@ impl Shared {
         self.bulk_windows.expire(now);
         self.alarms.expire(now);
         self.starvation.expire(now);
+        self.closes.expire(now);
+        self.probe_for_closes(now);
     }
 
     fn survey_far_paths(&mut self, now: Time) {

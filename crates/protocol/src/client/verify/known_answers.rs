@@ -3,6 +3,9 @@
 //! A client has no blocks, so an answer is known once two holders have given it, and a peer that gives another has been
 //! outvoted. That finds every peer whose arithmetic is wrong, all in one round trip and with no replay. It does not find one
 //! that lies only when it pleases.
+//!
+//! Where holders differ and no other is left to ask, the answer decides on which two holders last agreed, in any of the client's sessions
+//! that then had a verified token.
 
 use std::time::Duration;
 
@@ -26,6 +29,8 @@ pub(super) struct KnownAnswers {
     blocks: Vec<Answer>,
     /// Outvoted, and not yet dealt with.
     pub failed: Vec<NodeId>,
+    /// The answers that two holders have given since the last verified token. A block has one at most.
+    pub newly_agreed: Vec<(u16, u64)>,
     next_look: Time,
 }
 
@@ -43,6 +48,19 @@ enum Answer {
     Known(u64),
 }
 
+impl Answer {
+    /// Takes `right` for known, if some peer has said so. Returns those that have said otherwise.
+    fn settle(&mut self, right: u64) -> Vec<NodeId> {
+        let Answer::Open(said) = self else { return Vec::new() };
+        let wrong = Vec::from_iter(said.iter().filter(|it| it.1 != right).map(|it| it.0));
+        if wrong.len() == said.len() {
+            return Vec::new();
+        }
+        *self = Answer::Known(right);
+        wrong
+    }
+}
+
 impl KnownAnswers {
     pub fn new(blocks: u16) -> KnownAnswers {
         let blocks = vec![Answer::Open(Vec::new()); blocks.into()];
@@ -51,6 +69,7 @@ impl KnownAnswers {
             takers: FxHashMap::default(),
             blocks,
             failed: Vec::new(),
+            newly_agreed: Vec::new(),
             next_look: Time::ZERO,
         }
     }
@@ -89,13 +108,13 @@ impl KnownAnswers {
         let taker = self.takers.get_mut(&peer).filter(|taker| asked >= self.began && !taker.has_answered);
         let Some(taker) = taker else { return };
         taker.has_answered = true;
-        for (answer, &hash) in self.blocks.iter_mut().skip(first.into()).zip(hashes) {
+        let answers = (0..).zip(&mut self.blocks).skip(first.into()).zip(hashes);
+        for ((block, answer), &hash) in answers.filter(|((block, _), _)| taker.span.contains(*block)) {
             match answer {
                 Answer::Known(known) => self.failed.extend((hash != *known).then_some(peer)),
                 Answer::Open(said) if said.iter().any(|&(_, other)| other == hash) => {
-                    self.failed
-                        .extend(said.iter().filter(|&&(_, other)| other != hash).map(|&(peer, _)| peer));
-                    *answer = Answer::Known(hash);
+                    self.failed.extend(answer.settle(hash));
+                    self.newly_agreed.push((block, hash));
                 }
                 Answer::Open(said) => {
                     said.push((peer, hash));
@@ -132,13 +151,18 @@ impl KnownAnswers {
             for block in 0..self.blocks.len() as u16 {
                 let is_coming =
                     |it: &Taker| !it.has_answered && it.span.contains(block) && now - it.asked < patience;
-                if matches!(&self.blocks[usize::from(block)], Answer::Open(said) if !said.is_empty())
+                if let Answer::Open(said) = &self.blocks[usize::from(block)]
+                    && let opinions @ 1.. = said.len()
                     && !self.takers.values().any(is_coming)
                 {
                     let holders = shared.discovery.membership().holders(Span::new(block, block + 1));
                     let unasked = holders.filter(|advert| !self.takers.contains_key(&advert.contact.id));
                     if let Some(advert) = unasked.choose(shared.random.of(Mechanism::Exams)).cloned() {
                         self.hand_out(now, shared, &advert);
+                    } else if opinions > 1
+                        && let Some(&agreed) = shared.census.agreed_answers.get(&block)
+                    {
+                        self.failed.extend(self.blocks[usize::from(block)].settle(agreed));
                     }
                 }
             }

@@ -2,13 +2,16 @@
 //!
 //! A *recruit* is a new pipeline that computes everything again from the tokens. No token waits for it. Once it has caught up, it becomes
 //! the second side. Those blocks stay named as unverified, since nobody has vouched for the tokens in between.
+//!
+//! A session that never had a witness recruits only for room. One newcomer's word against its tokens does not stop it, as it would
+//! not if there were room. That of a second does.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
 use super::Verifier;
-use super::disputes::holders;
+use super::disputes::{LONGEST_DISPUTE, holders};
 use super::fallback::room;
 use super::known_answers::KnownAnswers;
 use super::side::Side;
@@ -31,6 +34,7 @@ pub(super) struct Recruiting {
     pub recruit: Option<Recruit>,
     /// The sole holders that it had before the last recruit became a side.
     pub before: SoleHolders,
+    pub has_lost_a_witness: bool,
     tries: u32,
     next_look: Time,
 }
@@ -43,6 +47,7 @@ pub(super) struct Recruit {
     partner: usize,
     /// Where its outputs begin.
     first_output: u32,
+    started: Time,
 }
 
 impl Recruit {
@@ -58,12 +63,17 @@ impl Recruit {
         self.side.pipeline.on_message(now, shared, &progress, from, message);
     }
 
-    /// One that contradicts the delivered tokens must be heard at once.
-    fn is_ready(&self, progress: &Progress<'_>) -> bool {
+    /// Whether it contradicts the delivered tokens, and the known-answer test has had time to show who is wrong.
+    fn dissents(&self, now: Time) -> bool {
+        self.side.pipeline.dispute.is_some() && now - self.started >= LONGEST_DISPUTE
+    }
+
+    fn has_caught_up(&self, progress: &Progress<'_>) -> bool {
         let (pipeline, end) = (&self.side.pipeline, self.side.pipeline.outputs().end());
         let lag = progress.length().saturating_sub(end + progress.window);
-        pipeline.dispute.is_some()
-            || end > self.first_output && lag as f32 * pipeline.forecast.token_ms <= CAUGHT_UP_MS
+        pipeline.dispute.is_none()
+            && end > self.first_output
+            && lag as f32 * pipeline.forecast.token_ms <= CAUGHT_UP_MS
     }
 }
 
@@ -71,7 +81,8 @@ impl Verifier {
     /// Whether it has lost a witness in blocks that may have a second holder again.
     pub fn may_regain_witness(&self, shared: &Shared) -> bool {
         let mut unverified = self.sole.iter().flat_map(|(_, span)| span.blocks());
-        self.recruiting.is_some() && unverified.any(|block| shared.census.sole_holder(block).is_none())
+        self.recruiting.is_some()
+            && unverified.any(|block| shared.census.sole_holder_for(block, self.least_cache).is_none())
     }
 
     pub(super) fn recruit(&self) -> Option<&Recruit> {
@@ -93,7 +104,17 @@ impl Verifier {
         let is_cramped = self.quorum > 1
             && now - progress.waiting_since >= NOTICE_AFTER
             && self.sides.iter().any(|side| side.pipeline.lacks_room());
-        if let Some(recruit) = state.recruit.take_if(|it| is_cramped || it.is_ready(progress)) {
+        let may_overrule = !state.has_lost_a_witness && self.dissenters.is_empty();
+        if let Some(mut recruit) = state.recruit.take_if(|it| may_overrule && it.dissents(now)) {
+            let route = recruit.side.pipeline.route().iter();
+            let newcomers =
+                route.filter(|hop| self.sole.iter().any(|it| it.0 != hop.peer && it.1.overlaps(hop.span)));
+            self.dissenters.extend(newcomers.map(|hop| hop.peer));
+            recruit.side.pipeline.close(now, shared, |_| false);
+            state.next_look = now;
+        } else if let Some(recruit) = state.recruit.take_if(|it| {
+            is_cramped && it.side.pipeline.dispute.is_none() || it.dissents(now) || it.has_caught_up(progress)
+        }) {
             state.before = self.sole.clone();
             self.enlist(now, shared, progress, recruit);
             state.next_look = now + RECRUIT_PATIENCE * state.tries;
@@ -109,7 +130,13 @@ impl Verifier {
                 state.recruit =
                     (0..self.quorum).find_map(|partner| self.new_recruit(now, shared, progress, partner));
                 state.tries += u32::from(state.recruit.is_some());
-                if state.recruit.is_some() { RECRUIT_PATIENCE } else { EXPIRY_PERIOD }
+                if state.recruit.is_some() {
+                    self.known_answers
+                        .get_or_insert_with(|| Box::new(KnownAnswers::new(shared.config.model.blocks)));
+                    RECRUIT_PATIENCE
+                } else {
+                    EXPIRY_PERIOD
+                }
             };
             state.next_look = now + rest;
         }
@@ -159,17 +186,25 @@ impl Verifier {
             && (self.quorum > 1 || room(shared, &sole, 2).is_none_or(|most| most.positions >= positions));
         is_possible.then(|| {
             let pipeline = self.sides[partner].pipeline.restarted(now, shared, progress);
-            Recruit { first_output: pipeline.outputs().end(), side: Side::new(pipeline, true), sole, partner }
+            Recruit {
+                first_output: pipeline.outputs().end(),
+                side: Side::new(pipeline, true),
+                sole,
+                partner,
+                started: now,
+            }
         })
     }
 
     /// Makes a recruit the second side, unless its partner has meanwhile used one of its peers.
     fn enlist(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, recruit: Recruit) {
+        let has_caught_up = recruit.has_caught_up(progress);
         let Recruit { mut side, sole, partner, .. } = recruit;
         let barred = self.barred_beside(partner);
         if side.checked_peers(&sole).any(|peer| barred.contains(&peer)) {
             return drop(side.pipeline.close(now, shared, |_| false));
         }
+        self.last_unchecked.retain(|&(peer, span)| !has_caught_up || sole.trusts(peer, span));
         // Nobody has checked its outputs so far, and later pipelines would be held to them.
         side.pipeline.fall_in_with(now, shared, progress, &self.sides[partner].pipeline);
         let checked = self.sole.iter().filter(|&(peer, span)| !sole.trusts(peer, span));
@@ -197,6 +232,7 @@ impl Verifier {
             .chain(hops)
             .chain(sole)
             .chain(self.liars.keys().copied())
+            .chain(self.dissenters.iter().copied())
             .collect()
     }
 }

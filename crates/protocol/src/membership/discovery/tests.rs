@@ -238,3 +238,20 @@ fn one_peer_that_reports_its_shard_down_hides_nobody_from_a_tour() {
         assert!(tour(&mut swarm, &peers).0 == peers, "live peers were not listed");
     }
 }
+
+// Known issue: journal/bugs/membership-a-client-takes-a-sync-that-it-never-asked-for.md
+#[test]
+#[should_panic(expected = "a stranger's report was believed")]
+fn a_sync_that_nobody_asked_for_reports_nobody_down() {
+    let mut swarm = Swarm::new(8, 1);
+    let peer = swarm.add_pinned(0, 0..8);
+    swarm.run_for(20.0);
+    let [client, stranger] = [0; 2].map(|region| swarm.add_client(region));
+    refresh(&mut swarm, client);
+    swarm.run_for(20.0);
+    let advert = swarm.with_member(peer, |member, _| member.advert().clone());
+    let entries = vec![GossipEntry { down_for_ms: Some(0), ..GossipEntry::new(advert) }];
+    let (from, reply) = (swarm.id(stranger), Message::SyncReply { depth: 0, is_complete: true, entries });
+    swarm.with_client(client, |discovery, now| discovery.handle_message(now, from, reply));
+    assert!(swarm.sees(client, peer), "a stranger's report was believed");
+}

@@ -29,6 +29,14 @@ impl Membership {
         self.entries_of(self.shard).filter(|(_, entry)| entry.is_live()).map(|(_, entry)| &entry.advert)
     }
 
+    /// The live peers among which this node takes its place. Outsiders are known only while a block is thin, so they make the thinnest
+    /// blocks look the best held. They count only if the shard's own peers are too few to hold the model twice.
+    pub(crate) fn fellows(&self) -> impl Iterator<Item = &Arc<Advert>> {
+        let free: u32 = self.members().filter(|it| !it.pinned).map(|it| u32::from(it.span.len())).sum();
+        let needs_outsiders = free < 2 * u32::from(self.blocks);
+        self.live().filter(move |it| needs_outsiders || self.shard.contains(it.contact.id))
+    }
+
     /// The nearest of `choices` random members that pass `test`.
     pub(in crate::membership) fn near_member(
         &self,

@@ -162,8 +162,7 @@ impl Replica {
     /// Any message may be lost, so a client that may still be waiting for this word is told again at each spec.
     fn repeat_confirmed(&self, now: Time, out: &mut Out) {
         let (&Inlet { inherited, confirmed, .. }, length) = (&self.inlet, self.spec.demand.length);
-        if inherited > 0 && (1..=confirmed.min(inherited.saturating_add(self.open.window))).contains(&length)
-        {
+        if inherited > 0 && (1..=confirmed.min(inherited.saturating_add(self.window()))).contains(&length) {
             self.tell_client(now, out, self.spec.serial, 0..confirmed);
         }
     }
@@ -183,7 +182,7 @@ impl Replica {
             .demand
             .length
             .saturating_sub(1)
-            .max(end.saturating_sub(self.open.window + MOST_DRAFTS + 1));
+            .max(end.saturating_sub(self.window() + MOST_DRAFTS + 1));
         for position in confirmed
             .start
             .max(awaited)

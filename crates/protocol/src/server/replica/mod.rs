@@ -51,6 +51,8 @@ pub(super) struct Replica {
     pub is_on_probation: bool,
     /// It is a standby for which no KV cache is spare, so it only keeps its inputs.
     pub is_cold: bool,
+    /// See [`Message::AwaitsHolder`].
+    pub awaits_holder_until: Time,
     pub inputs: ActivationLog,
     pub outputs: ActivationLog,
     /// The rows at its [`Open::tap`] or in its recording, unless they have been given up.
@@ -122,6 +124,7 @@ impl Replica {
             acknowledged: 0,
             report_at: None,
             has_mismatch: false,
+            awaits_holder_until: Time::ZERO,
             rows_sent: 0,
             rations: Rations::default(),
             most_copied: 0,
@@ -216,12 +219,16 @@ impl Replica {
             .for_each(ActivationLog::shrink);
     }
 
+    fn window(&self) -> u32 {
+        self.open.window.min(WIDEST_WINDOW)
+    }
+
     /// Inputs that it may compute now.
     pub fn backlog(&self) -> u32 {
         let allowed = if self.is_on_probation || self.is_cold {
             0
         } else if self.open.span.start == 0 {
-            self.acknowledged.saturating_add(self.open.window.min(WIDEST_WINDOW))
+            self.acknowledged.saturating_add(self.window())
         } else {
             u32::MAX
         };

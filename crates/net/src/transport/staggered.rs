@@ -1,0 +1,78 @@
+//! Dials that try further sockets while the first has had no answer.
+//!
+//! TCP repeats a SYN once a second at best, and so can miss a link that comes and goes, again and again. A client would then take a
+//! holder for away that is not. Sockets that start a part of that second apart leave no such gaps. The first to connect is used.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, pending, select_all};
+use libp2p::core::transport::{DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
+use libp2p::tcp::tokio::{TcpStream, Transport as Tcp};
+use libp2p::{Multiaddr, Transport};
+use tokio::sync::Semaphore;
+
+use crate::address::socket_of;
+use crate::open_files;
+
+/// When the further sockets start.
+const DELAYS: [Duration; 2] = [Duration::from_millis(333), Duration::from_millis(667)];
+/// A process has at most so many further sockets, or one in so many of its files. Beyond that a dial has only its first.
+const MOST_FURTHER: usize = 32;
+
+static FURTHER: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new((open_files::limit() / MOST_FURTHER).min(MOST_FURTHER)));
+
+pub struct Staggered(pub Tcp);
+
+impl Transport for Staggered {
+    type Output = TcpStream;
+    type Error = io::Error;
+    type ListenerUpgrade = <Tcp as Transport>::ListenerUpgrade;
+    type Dial = BoxFuture<'static, io::Result<TcpStream>>;
+
+    fn listen_on(&mut self, id: ListenerId, address: Multiaddr) -> Result<(), TransportError<io::Error>> {
+        self.0.listen_on(id, address)
+    }
+
+    fn remove_listener(&mut self, id: ListenerId) -> bool {
+        self.0.remove_listener(id)
+    }
+
+    fn dial(
+        &mut self,
+        address: Multiaddr,
+        options: DialOpts,
+    ) -> Result<Self::Dial, TransportError<io::Error>> {
+        // A hole is punched from one port alone.
+        let socket = socket_of(&address).filter(|_| options.port_use == PortUse::New);
+        let first = self.0.dial(address, options)?;
+        let further =
+            socket.into_iter().flat_map(|to| DELAYS.map(|delay| connect_after(delay, to).map(Ok).boxed()));
+        Ok(select_all([first].into_iter().chain(further)).map(|(outcome, ..)| outcome).boxed())
+    }
+
+    fn poll(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
+        Pin::new(&mut self.0).poll(cx)
+    }
+}
+
+/// Never ends if it cannot connect, so that only the first socket makes a dial fail.
+async fn connect_after(delay: Duration, to: SocketAddr) -> TcpStream {
+    tokio::time::sleep(delay).await;
+    if let Ok(_permit) = FURTHER.try_acquire()
+        && let Ok(socket) = tokio::net::TcpStream::connect(to).await
+        && socket.set_nodelay(true).is_ok()
+    {
+        return TcpStream(socket);
+    }
+    pending().await
+}
