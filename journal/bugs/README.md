@@ -5,7 +5,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 ## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
-- [A client that is cut off for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
+- [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
 - [On very slow peers, a long prompt can wait far longer than its queue explains](admission-a-prompt-that-moves-loses-its-turn.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)

@@ -1,6 +1,5 @@
 //! What becomes of the room that replicas have claimed: how claims lapse and end, who is evicted, and how much is left.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
@@ -30,16 +29,6 @@ impl Server {
             }
         }
         defaulters.into_iter().for_each(|owner| self.on_default(now, owner, 1.0));
-    }
-
-    /// Tries the connections of the silent clients for which room is kept. Gossip is no answer, so a client concludes nothing from it.
-    pub(super) fn probe_silent_clients(&mut self, now: Time) {
-        let paused = self.table.live.values_mut().filter(|it| it.paused_course(now).is_some());
-        let clients =
-            BTreeSet::from_iter(paused.filter_map(|it| it.lease.take_probe(now).then_some(it.client)));
-        clients
-            .into_iter()
-            .for_each(|client| self.out.outbox.reply(now, client, Message::Gossip(Vec::new())));
     }
 
     /// Counts the time that the peer has `waited` for promised rows, and keeps less for those that come too slowly.

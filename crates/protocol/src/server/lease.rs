@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use super::grant::Growth;
 use super::kv_store::Standing;
-use crate::limits::{LAPSE, LEASE, RENEWAL_PERIOD, SUSPICION_MEMORY};
+use crate::limits::{LAPSE, LEASE, SUSPICION_MEMORY};
 use crate::{Role, Time};
 
 /// How much faster a replica lapses that claims the whole KV cache and does not use it.
 const HOARDING_PENALTY: f32 = 4.0;
 /// How long a peer expects a client that has gone silent to come back from beyond a cut.
 const LONGEST_CUT: Duration = Duration::from_secs(300);
-/// How long an answer may stand still while its client stays connected. A gateway gives up a caller that does not read a little sooner.
+/// How long an answer may stand still while its client renews it. A gateway gives up a caller that does not read a little sooner.
 const LONGEST_PAUSE: Duration = Duration::from_secs(130);
 
 pub(super) struct Lease {
@@ -26,14 +26,11 @@ pub(super) struct Lease {
     /// It has been found to lapse without ever getting a row.
     has_defaulted: bool,
     connection: Connection,
-    /// When that was last tried.
-    probed: Time,
 }
 
 /// What has become of the client's connection since its last spec.
 #[derive(Clone, Copy, PartialEq)]
 enum Connection {
-    /// So its machine is there, however silent the client is.
     Open,
     Lost,
     /// It ended with no silence before, so the client has stopped, and is neither paused nor cut off.
@@ -49,7 +46,6 @@ impl Lease {
             is_live: true,
             has_defaulted: false,
             connection: Connection::Open,
-            probed: now,
         }
     }
 
@@ -78,8 +74,8 @@ impl Lease {
     pub fn is_paused(&self, now: Time) -> bool {
         let patience = match self.connection {
             Connection::HungUp => Duration::ZERO,
-            Connection::Lost if self.has_ended(now) => LEASE,
-            Connection::Lost | Connection::Open => LONGEST_PAUSE,
+            _ if self.has_ended(now) => LEASE,
+            _ => LONGEST_PAUSE,
         };
         !self.is_live && now - self.progressed < patience
     }
@@ -152,15 +148,6 @@ impl Lease {
     /// That loss was not the client's own doing.
     pub fn on_client_out_of_reach(&mut self) {
         self.connection = Connection::Lost;
-    }
-
-    /// Whether to send its silent client something now. Only a connection that has something to deliver ends when the other machine has gone.
-    pub fn take_probe(&mut self, now: Time) -> bool {
-        let is_due = self.connection == Connection::Open
-            && self.is_deserted(now)
-            && now - self.probed >= RENEWAL_PERIOD;
-        self.probed = if is_due { now } else { self.probed };
-        is_due
     }
 
     /// Lengthens it by a time for which the peer was frozen.
