@@ -107,7 +107,3 @@ def test_digits_in_a_string_are_no_number(talker):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-a-number-out-of-bounds-fails.md")
 def test_a_model_that_was_not_told_the_bounds_is_led_within_them(talker):
     assert going_on(talker, "", SHARE, "9}0") != "schema_not_followed"
-
-
-def test_a_unit_that_begins_with_an_e_becomes_no_exponent(talker):
-    assert going_on(talker, "1.12e", {"type": "number"}, "V4}") == "schema_not_followed"

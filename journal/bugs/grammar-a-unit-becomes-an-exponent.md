@@ -10,8 +10,6 @@
 
 **Fix.** A number is meant if the model had one in mind at any of its tokens. Such a number also fails once it has been made 20 digits longer.
 
-`1.12eV` became `1.12e-12` too. A number now fails if the model is sure of a letter after its `e`.
-
 **Test.** `test_a_second_point_or_a_unit_or_an_end_is_not_replaced_by_digits_without_limit` in `tests/test_steered_numbers.py`.
 
 **Cost.** Those requests fail with `schema_not_followed`.

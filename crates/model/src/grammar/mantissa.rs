@@ -82,19 +82,6 @@ impl Grammar {
         let is_open = !number.is_empty()
             && !before.is_some_and(|byte| byte == b'"' || byte.is_ascii_alphabetic())
             && starts(model, allowed).all(goes_on);
-        // The model has begun a unit such as eV. Of a model that is lost, no one token is so likely.
-        if number.is_empty()
-            && self.intent.is_meant
-            && matches!(before, Some(b'e' | b'E'))
-            && self.backwards(model).nth(1).is_some_and(|byte| byte.is_ascii_digit())
-            && starts(model, allowed).all(|byte| byte.is_ascii_digit() || b"+-".contains(&byte))
-            && starts(model, allowed).any(|byte| byte == b'+')
-        {
-            let likeliest = Logprobs::of(0, logits, 1).top[0];
-            if first_byte(model, likeliest.0).is_ascii_alphabetic() && libm::expf(likeliest.1) > 0.5 {
-                return Err(ForbiddenNumber { field: self.compiled.field, number: "with a unit".into() });
-            }
-        }
         let intent = &mut self.intent;
         if number.is_empty() {
             *intent = Intent::default();
