@@ -49,6 +49,7 @@ fn errors_name_the_field() {
         ("events.0.do=freeze", "`events.0`: missing field `for_s`"),
         ("events.0.who.random=1", "`events.0.who`: needs exactly one"),
         ("events.0.who={ holders_of = 96 }", "`events.0.who.holders_of`: must be from 0 to 95"),
+        ("expect.where_possible=true", "needs `expect.verified"),
         ("events.0={ at_s = 1, do = 'lie', for_s = 1, who = { random = 1 } }", "needs `expect.verified"),
     ] {
         let error = with(&[setting]).unwrap_err();

@@ -17,6 +17,12 @@ pub struct Upkeep {
     pub connections: u32,
     /// The most that it kept of other nodes.
     pub adverts: u32,
+    /// The share of the time in which it computed.
+    #[serde(default)]
+    pub computing: f32,
+    /// The share in which its uplink was sending.
+    #[serde(default)]
+    pub sending: f32,
 }
 
 /// What a node is there for.
@@ -33,6 +39,15 @@ pub enum Role {
 
 impl Upkeep {
     pub(crate) fn new(node: String, role: Role) -> Upkeep {
-        Upkeep { node, role, control_bytes: 0, dht_bytes: 0, connections: 0, adverts: 0 }
+        Upkeep {
+            node,
+            role,
+            control_bytes: 0,
+            dht_bytes: 0,
+            connections: 0,
+            adverts: 0,
+            computing: 0.0,
+            sending: 0.0,
+        }
     }
 }

@@ -4,6 +4,7 @@ use relay_protocol::Holding;
 
 use super::Simulation;
 use super::process::Software;
+use super::shortage::Used;
 use crate::history::{Role, Upkeep};
 use crate::link::Nanos;
 use crate::scenario::Scenario;
@@ -18,12 +19,14 @@ pub(super) struct Census {
     next: Nanos,
     /// By node, for those that ran in the window.
     lines: Vec<Option<Upkeep>>,
+    /// By node, when it was first seen running, and what it had used by then.
+    first_seen: Vec<Option<(Nanos, Used)>>,
 }
 
 impl Census {
     pub fn new(scenario: &Scenario) -> Census {
         let window = nanos(scenario.warmup_s)..nanos(scenario.warmup_s + scenario.measure_s);
-        Census { next: window.start, window, lines: Vec::new() }
+        Census { next: window.start, window, lines: Vec::new(), first_seen: Vec::new() }
     }
 }
 
@@ -48,6 +51,24 @@ impl Simulation {
             let line = line.get_or_insert_with(|| Upkeep::new(spec.name.clone(), role(spec)));
             line.adverts = line.adverts.max(adverts as u32);
             line.connections = line.connections.max(shard.network.open_connections(node) as u32);
+        }
+        self.note_busy_shares();
+    }
+
+    fn note_busy_shares(&mut self) {
+        self.census.first_seen.resize(self.census.lines.len(), None);
+        for node in (0..self.census.lines.len() as u32).map(Node) {
+            if self.census.lines[node.index()].is_none() || self.running(node).is_none() {
+                continue;
+            }
+            let used = self.used(node);
+            let (since, before) = *self.census.first_seen[node.index()].get_or_insert((self.now, used));
+            let share = |part: usize| {
+                used[part].saturating_sub(before[part]) as f32 / (self.now - since).max(1) as f32
+            };
+            if let Some(line) = &mut self.census.lines[node.index()] {
+                (line.computing, line.sending) = (share(0), share(2));
+            }
         }
     }
 

@@ -15,7 +15,7 @@ const BUSY_SHARE: f64 = 0.8;
 const BUSY_OVER_SAMPLES: usize = 5;
 
 /// For how long a node has used its compute, its core, its uplink and its downlink.
-type Used = [Nanos; 4];
+pub(super) type Used = [Nanos; 4];
 
 pub(super) struct Shortages {
     regions: Vec<String>,
@@ -84,7 +84,7 @@ impl Simulation {
         }
     }
 
-    fn used(&self, node: Node) -> Used {
+    pub(super) fn used(&self, node: Node) -> Used {
         let [core, up, down] = self.shards[self.layout.shard(node)].network.used(node, self.now);
         let compute = self.running(node).map_or(0, |process| process.processor.compute.used(self.now));
         [compute, core, up, down]
