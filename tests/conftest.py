@@ -5,7 +5,7 @@ from actor import write_actor
 from harness import Swarm
 from talker import write_talker
 
-pytest_plugins = ["skips"]
+pytest_plugins = ["skips", "progress"]
 
 
 def pytest_addoption(parser):

@@ -58,10 +58,18 @@ def pytest_terminal_summary(terminalreporter, config):
         terminalreporter.write_line(line, red=True, bold=True)
 
 
+def reason_of(report):
+    return " ".join(report.longrepr[2].split())
+
+
+def is_forbidden(report, config):
+    return config.option.forbid_skips and report.skipped and not hasattr(report, "wasxfail") and not excuse(reason_of(report))
+
+
 def judged(config):
     """A line for each skipped test, and whether it fails the run."""
     for report in config.pluginmanager.get_plugin("terminalreporter").stats.get("skipped", []):
-        reason = " ".join(report.longrepr[2].split())
+        reason = reason_of(report)
         why = excuse(reason)
-        is_failure = config.option.forbid_skips and not why
+        is_failure = is_forbidden(report, config)
         yield f"{'FAILED, ' * is_failure}NOT TESTED: {report.nodeid}: {reason} ({why or 'no excuse'})", is_failure

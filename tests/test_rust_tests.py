@@ -1,4 +1,4 @@
-"""scripts/rust-tests, in a tiny workspace."""
+"""scripts/rust-tests and scripts/run-test, in a tiny workspace."""
 
 import os
 import shutil
@@ -7,6 +7,8 @@ import sys
 from pathlib import Path
 
 import pytest
+from gating import AGAIN
+from testing import NO_SUCH_TEST
 
 ROOT = Path(__file__).resolve().parent.parent
 KINDS = {"tests/world.rs": "deterministic", "tests/scenario.rs": "deterministic", "src/lib.rs": "real-clocks", "tests/new.rs": "real-clocks"}
@@ -32,3 +34,11 @@ def test_every_binary_runs_once_in_its_crate_and_one_that_fails_fails_its_kind(t
         ran = run(sys.executable, "scripts/rust-tests", kind)
         assert ran.returncode == (KINDS.get(failing) == kind), ran.stdout + ran.stderr
         assert [ran.stdout.count(f"test of_{Path(name).stem} ...") for name in KINDS] == [each == kind for each in KINDS.values()]
+        repeats = [line.removeprefix(AGAIN) for line in ran.stdout.splitlines() if line.startswith(AGAIN)]
+        assert [run(*command.split()).returncode for command in repeats] == [1] * ran.returncode
+
+    (crate / "tests/world.rs").write_text('#[test] fn lucky() { assert_ne!(std::env::var("REDRAW").unwrap_or_default(), "20"); }')
+    assert run("scripts/run-test", "lab/tests/world.rs::lucky").returncode == 0
+    assert run("scripts/run-test", "lab/tests/world.rs::luck").returncode == NO_SUCH_TEST
+    redrawn = run("scripts/run-test", "--times=20", "luck")
+    assert redrawn.returncode == 1 and "FAILED lab/tests/world.rs with REDRAW=20" in redrawn.stdout and "19 of 20" in redrawn.stdout

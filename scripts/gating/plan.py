@@ -19,6 +19,8 @@ MAIN_JOB = "lanternfish"
 # The soak and the two largest take longer than all the rest together. They run only when they are named.
 TOO_LARGE = {"soak", "lanternfish-10x", "region-cut-sharded"}
 CHEAP_CPU_S = 60
+# Those that cost more take nine tenths of the gate's time, and are left to the long lane of scripts/land.
+QUICK_CPU_S = 1000
 CHEAP_SEEDS = range(1, 6)
 FEWEST_CORES_FOR_ALL = 16
 # They take about a second a run, and have so few sessions that a median of five runs is largely luck.
