@@ -1,5 +1,6 @@
 //! Newcomers are answered or refused in time, and cost the sessions that came before them no promise.
 
+use rayon::prelude::*;
 use relay_lab::check::Breach;
 use relay_lab::history::End;
 use relay_lab::scenario::Scenario;
@@ -185,7 +186,7 @@ fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
         "events=[{ at_s = 130, do = 'vanish', who = { busiest = 3 } }]",
     ];
     // It is a large world, and failed on every seed that was tried.
-    for seed in 1..=8 {
+    (1..=8).into_par_iter().for_each(|seed| {
         let settings: Vec<_> = tenth.into_iter().map(String::from).chain([format!("seed={seed}")]).collect();
         let scenario =
             Scenario::parse(include_str!("../../../../scenarios/lanternfish.toml"), &settings).unwrap();
@@ -195,7 +196,7 @@ fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
             let refused = sessions.filter(|session| session.end == End::Refused).count();
             assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
         }
-    }
+    });
 }
 
 fn nobody_starves(world: &str, seeds: usize) {

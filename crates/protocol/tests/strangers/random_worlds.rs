@@ -471,7 +471,7 @@ fn withhold_outputs_on_jerky_links(seeds: std::ops::Range<u64>) {
     let mut world = calm(&[&[0, 2, 4, 5, 6, 7, 8]], Span::new(0, 8), Lie::Withholds(Readers::Client), 5);
     (world.latency, world.delays, world.prompt, world.tokens) = (Duration::from_millis(40), 0.03, 400, 60);
     (world.caller_chooses, world.patience) = (false, Duration::from_secs(10));
-    seeds.for_each(|seed| {
+    seeds.into_par_iter().for_each(|seed| {
         run(&world, SmallRng::seed_from_u64(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
     });
 }
