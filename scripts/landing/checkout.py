@@ -51,7 +51,7 @@ class Checkout:
             self.git("reset", "--hard")
             return False
         self.git("add", *GENERATED)
-        self.git("commit", "--message", f'Merge "{self.git("log", "-1", "--format=%s", commit)}"')
+        self.git("commit", "--message", f'Merge "{self.git("log", "-1", "--first-parent", "--no-merges", "--format=%s", commit)}"')
         return True
 
     def advance(self, branch: str, commit: str) -> None:

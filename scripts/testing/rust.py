@@ -5,10 +5,12 @@ import os
 import re
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from gating import sources
+from gating import AGAIN, sources
 
 ROOT = Path(__file__).resolve().parents[2]
 # The longest first. A binary that is not named here counts as on real clocks, so none is left out.
@@ -67,3 +69,30 @@ def build() -> dict[str, Binary]:
             name = os.path.relpath(built["target"]["src_path"], ROOT / "crates")
             found[name] = Binary(name, built["executable"], Path(built["manifest_path"]).parent)
     return found
+
+
+def run_all(binaries: list[Binary], at_once: int, *arguments: str) -> int:
+    """The exit status for them all."""
+    with ThreadPoolExecutor(at_once) as pool:
+        verdicts = list(pool.map(lambda binary: _run(binary, arguments), binaries))
+    _say("\n".join(line for _, line in verdicts))
+    return 0 if all(has_passed for has_passed, _ in verdicts) else 1
+
+
+def _say(text: str) -> None:
+    print(f"{text}\n", end="", flush=True)
+
+
+def _run(binary: Binary, arguments: tuple[str, ...]) -> tuple[bool, str]:
+    """Whether it passed, and a line that says so."""
+    began, output = time.monotonic(), ""
+    with binary.start(*arguments) as process:
+        for line in process.stdout or []:
+            output += line
+            if failed := FAILED_TEST.match(line):
+                _say(f"{AGAIN}scripts/run-test {binary.name}::{failed[1]}")
+    verdict = f"== {'FAILED' if process.returncode else 'ok':6} {time.monotonic() - began:5.0f} s  {binary.name}"
+    _say(f"\n{output}{verdict}" if process.returncode else f"\n{verdict}: {output.strip().rpartition('test result: ok. ')[2]}")
+    if process.returncode and not FAILED_TEST.search(output):
+        _say(f"{AGAIN}scripts/run-test {binary.name}")
+    return not process.returncode, verdict
