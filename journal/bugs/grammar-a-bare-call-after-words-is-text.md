@@ -8,7 +8,7 @@
 
 **Cause.** A call with no marker counted only at the start of an answer.
 
-**Fix.** It also counts on a new line, if it follows its schema and the turn ends with it. No grammar leads the model there, since until then it may be an example.
+**Fix.** It also counts after words, if it follows its schema and the turn ends with it. No grammar leads the model there, since until then it may be an example.
 
 **Test.** `a_bare_call_after_words_counts_only_if_the_turn_ends_with_it` in `crates/model/src/grammar/tests/turns.rs`.
 

@@ -113,6 +113,14 @@ impl CallFormat {
         })
     }
 
+    /// Whether `text` has a call with no marker, to any tool and in any spacing or order. The key of its arguments gives it away.
+    pub fn has_bare_call(&self, text: &str) -> bool {
+        let letters = |text: &str| String::from_iter(text.split_whitespace());
+        let (text, [_, middles]) = (letters(text), self.around_bare_name());
+        self.marker().is_none()
+            && middles.iter().any(|it| text.contains(letters(it).trim_start_matches("\",")))
+    }
+
     /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.
     pub fn name_ends(&self) -> Vec<&str> {
         match &self.tags {

@@ -16,7 +16,7 @@ pub enum InlineReader {
     FirstText,
     /// A call may yet begin.
     Text,
-    /// A bare call may yet end the turn, on a line of its own. It would begin with one of these.
+    /// Bare calls may yet end the turn. They would begin with one of these.
     Words(Vec<String>),
     /// No call can begin any more.
     OnlyText,
@@ -66,12 +66,12 @@ impl InlineReader {
         Some(())
     }
 
-    /// What was still held back when the answer ended. `is_whole` says that the model ended it.
-    pub fn finish(&self, format: &AnswerFormat, rest: String, is_whole: bool) -> Parts {
+    /// What was still held back when the answer ended, after what was `given` out. `is_whole` says that the model ended it.
+    pub fn finish(&self, format: &AnswerFormat, given: &Parts, rest: String, is_whole: bool) -> Parts {
         let calls = match self {
-            Self::Thoughts if is_whole => unbound::after_thoughts(&rest, format),
+            Self::Thoughts if is_whole => unbound::after_thoughts(&given.thoughts, &rest, format),
             Self::FirstText if is_whole => unbound::in_python(&rest, format),
-            Self::Words(heads) if is_whole => unbound::after_words(&rest, heads, format),
+            Self::Words(heads) if is_whole => unbound::after_words(&given.text, &rest, heads, format),
             _ => None,
         };
         calls.unwrap_or_else(|| match self {
@@ -119,9 +119,10 @@ impl InlineReader {
         let ([openings, middles], names) =
             (calls.around_bare_name(), Vec::from_iter(format.tool_names().map(String::from)));
         let Some(taken) = unread.skip_in_turn(&[&openings, &names, &middles])? else {
-            let heads =
-                names.iter().flat_map(|name| openings.iter().map(move |it| format!("\n{it}{name}\"")));
-            return Some(Self::Words(heads.collect()));
+            let heads = names.iter().flat_map(|name| openings.iter().map(move |it| format!("{it}{name}\"")));
+            return Some(Self::Words(
+                heads.flat_map(|head| [format!("\n{head}"), format!(" {head}")]).collect(),
+            ));
         };
         parts.calls.push(CallPiece::Begin(names[taken[1]].clone()));
         Some(Self::Calls(CallReader::after_head()))

@@ -30,6 +30,8 @@ pub struct AnswerReader {
     quotations: Quotations,
     unread: Unread,
     markup: Markup,
+    /// The thoughts and the text so far, if the answer may have calls.
+    given: Parts,
     /// The latest token ends a turn.
     has_ended: bool,
 }
@@ -53,6 +55,7 @@ impl AnswerReader {
             quotations: Quotations::default(),
             unread: Unread::default(),
             markup,
+            given: Parts::default(),
             has_ended: false,
         }
     }
@@ -92,7 +95,9 @@ impl AnswerReader {
         let rest = self.utf8.finish();
         let (mut parts, rest) = (self.read(&rest), self.unread.take_all());
         match &self.markup {
-            Markup::Inline(reader) => parts.append(reader.finish(&self.format, rest, self.has_ended)),
+            Markup::Inline(reader) => {
+                parts.append(reader.finish(&self.format, &self.given, rest, self.has_ended))
+            }
             Markup::Harmony(reader) => reader.finish(&rest, &mut parts),
         }
         self.quotations.join(parts)
@@ -124,12 +129,16 @@ impl AnswerReader {
     }
 
     fn read(&mut self, text: &str) -> Parts {
-        let (AnswerReader { format, unread, markup, .. }, mut parts) = (self, Parts::default());
+        let (AnswerReader { format, unread, markup, given, .. }, mut parts) = (self, Parts::default());
         unread.push(text);
         while match markup {
             Markup::Inline(reader) => reader.step(format, unread, &mut parts).is_some(),
             Markup::Harmony(reader) => reader.step(format, unread, &mut parts).is_some(),
         } {}
+        if format.may_call {
+            given.thoughts += &parts.thoughts;
+            given.text += &parts.text;
+        }
         parts
     }
 }

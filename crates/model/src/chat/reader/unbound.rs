@@ -1,46 +1,67 @@
 //! Finds calls where no grammar has bound them: at the end of thoughts that were never closed, as bare JSON after words, and in Python's syntax.
 //!
 //! Until the turn ends, such a call may be a draft or an example, so a grammar must not lead the model into it. It counts only if the
-//! turn ends with it, and if a grammar would have allowed its tool and its arguments.
+//! turn ends with it, and if a grammar would have allowed its tool and its arguments. Half a plan is worse than none, so no call counts
+//! if another would be left behind in the words.
 
 use super::calls::CallReader;
 use super::inline::InlineReader;
 use super::{CallPiece, Parts, Unread, pythonic};
 use crate::chat::AnswerFormat;
+use std::collections::BTreeSet;
 
 /// Each try reads to the end.
 const MOST_TRIES: usize = 64;
 
-/// Splits unclosed thoughts into the calls with which they end, and what came before.
-pub fn after_thoughts(thoughts: &str, format: &AnswerFormat) -> Option<Parts> {
-    let calls = format.calls.as_ref()?;
-    let openings = calls.openings();
-    let mut starts =
-        Vec::from_iter(openings.iter().flat_map(|it| thoughts.match_indices(it)).map(|(at, _)| at));
-    starts.sort_unstable();
-    starts
-        .into_iter()
-        .take(MOST_TRIES)
-        .find_map(|start| {
-            let (mut reader, mut unread) = (CallReader::default(), Unread::default());
-            let mut parts = Parts { thoughts: thoughts[..start].trim_end().into(), ..Parts::default() };
-            unread.push(&thoughts[start..]);
-            while reader.step(format, &mut unread, &mut parts).is_some() {}
-            (unread.take_all().trim_end() == calls.close).then_some(parts)
-        })
-        .filter(|parts| are_allowed(parts, format))
+/// Splits the `held` end of unclosed thoughts into the calls with which it ends, and what came before. `given` came before that.
+pub fn after_thoughts(given: &str, held: &str, format: &AnswerFormat) -> Option<Parts> {
+    let (thoughts, calls) = split(given, held, &format.openings_in_thoughts(), format)?;
+    Some(Parts { thoughts, calls, ..Parts::default() })
 }
 
-/// Splits `text` into the bare call with which it ends, and what came before. Each of `heads` is a line break and a call's start.
-pub fn after_words(text: &str, heads: &[String], format: &AnswerFormat) -> Option<Parts> {
-    let close = &format.calls.as_ref()?.close;
-    heads.iter().flat_map(|head| text.rmatch_indices(head)).take(MOST_TRIES).find_map(|(start, _)| {
-        let (mut reader, mut unread) = (InlineReader::Text, Unread::default());
-        let mut parts = Parts { text: text[..start].trim_end().into(), ..Parts::default() };
-        unread.push(&text[start + 1..]);
-        while reader.step(format, &mut unread, &mut parts).is_some() {}
-        (unread.take_all().trim() == close && are_allowed(&parts, format)).then_some(parts)
-    })
+/// The same for text. Each of `heads` is a blank and the start of a bare call.
+pub fn after_words(given: &str, held: &str, heads: &[String], format: &AnswerFormat) -> Option<Parts> {
+    let (text, calls) = split(given, held, heads, format)?;
+    Some(Parts { text, calls, ..Parts::default() })
+}
+
+fn split(
+    given: &str,
+    held: &str,
+    heads: &[String],
+    format: &AnswerFormat,
+) -> Option<(String, Vec<CallPiece>)> {
+    let starts = BTreeSet::from_iter(heads.iter().flat_map(|it| held.match_indices(it)).map(|(at, _)| at));
+    let (before, (parts, spellings)) = starts
+        .into_iter()
+        .take(MOST_TRIES)
+        .find_map(|start| Some((&held[..start], only_calls(held[start..].trim_start(), format)?)))?;
+    // A call that was drafted and then made is not left behind.
+    let left = spellings.into_iter().fold([given, before].concat(), |left, call| left.replace(call, ""));
+    let calls = format.calls.as_ref()?;
+    let is_left_behind =
+        calls.begins_in(&left, &Vec::from_iter(format.tool_names())) || calls.has_bare_call(&left);
+    (!is_left_behind && are_allowed(&parts, format)).then(|| (before.trim_end().into(), parts.calls))
+}
+
+/// The calls in `text`, and how they were spelt. `None` if there is more than calls, blank space, commas and semicolons.
+fn only_calls<'t>(mut text: &'t str, format: &AnswerFormat) -> Option<(Parts, Vec<&'t str>)> {
+    let (calls, mut parts, mut spellings) = (format.calls.as_ref()?, Parts::default(), Vec::new());
+    while !text.is_empty() {
+        let mut reader = match calls.marker() {
+            Some(_) => InlineReader::Calls(CallReader::default()),
+            None => InlineReader::Text,
+        };
+        let (mut unread, mut read) = (Unread::default(), Parts::default());
+        unread.push(text);
+        while reader.step(format, &mut unread, &mut read).is_some() {}
+        let rest = &text[text.len() - unread.take_all().len()..];
+        let rest = rest.trim_start().strip_prefix(calls.close.trim()).filter(|_| !read.calls.is_empty())?;
+        spellings.push(&text[..text.len() - rest.len()]);
+        parts.append(read);
+        text = rest.trim_start_matches(|letter: char| letter.is_whitespace() || ",;".contains(letter));
+    }
+    Some((parts, spellings))
 }
 
 /// The calls of an answer that is nothing but `[f(a=1), g()]`.

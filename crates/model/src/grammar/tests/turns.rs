@@ -190,3 +190,47 @@ fn a_bare_call_after_words_counts_only_if_the_turn_ends_with_it() {
         assert_eq!(llama.read(&with_city(), &text), said("", &text));
     }
 }
+
+#[test]
+fn all_the_calls_that_end_a_turn_are_returned_however_they_are_parted() {
+    let parallel = Family::new(&template(
+        TOOLS,
+        r#"{{ '\n' if not loop.first }}{"name": "{{ f.name }}", "parameters": {{ f.arguments | tojson }}}"#,
+        "",
+    ));
+    let both = [oslo(), ("f", json!({"city": "Rome"}))];
+    for gap in ["\n", "\n\n", "", " ", "; ", ",\n"] {
+        let two = |call: &str| [call, gap, &call.replace("Oslo", "Rome")].concat();
+        for (llama, words) in [(&parallel, "Sure.\n"), (&parallel, "Sure. "), (&llama3(), "Sure.\n")] {
+            let answer = format!("{words}{}", two(BARE_CALL));
+            assert_eq!(llama.read(&with_city(), &answer), called("", "Sure.", &both), "{answer}");
+        }
+        let answer = format!("<think>Hm.\n{}", two(CALL));
+        assert_eq!(qwen3().read(&with_city(), &answer), called("Hm.", "", &both), "{answer}");
+    }
+}
+
+#[test]
+fn no_call_is_returned_if_another_would_be_left_in_the_words() {
+    let (llama, qwen) = (llama3(), qwen3());
+    let firsts = |call: &str| {
+        let rome = call.replace("Oslo", "Rome");
+        [
+            format!("{rome}\nAnd then:"),
+            call.replace("\"Oslo\"", "1"),
+            rome.replace("\"f\"", "\"h\""),
+            rome.replace("\"}", "}"),
+            rome.replace("\":", "\" :"),
+        ]
+    };
+    for first in firsts(BARE_CALL) {
+        let text = format!("Sure.\n{first}\n{BARE_CALL}");
+        assert_eq!(llama.read(&with_city(), &text), said("", &text));
+    }
+    for first in firsts(CALL) {
+        let thoughts = format!("Hm.\n{first}\n{CALL}");
+        assert_eq!(qwen.read(&with_city(), &format!("<think>{thoughts}")), said(&thoughts, ""));
+    }
+    let text = format!("Sure.\n{BARE_CALL}\n{BARE_CALL}");
+    assert_eq!(llama.read(&with(with_city(), "parallel_tool_calls", false), &text), said("", &text));
+}
