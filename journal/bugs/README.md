@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 602
+## Fixed: 603
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -525,6 +525,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
 - [Peers that joined together chose their blocks on old news](placement-a-herd-decides-on-old-news.md)
+- [One long chat kept a hole open for four minutes, and a move ended a chat with no limit](placement-a-long-chat-keeps-a-hole-open.md)
 - [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
 - [A peer moved away from under an answer that only it could cache](placement-a-move-ends-a-long-answer.md)
 - [A peer that had shrunk on a full disk never grew back](placement-a-peer-shrinks-for-good.md)

@@ -15,6 +15,6 @@ expected length, and lasts until the hole has been open for as long as an advert
 At first the holder that stayed had to cache the session only once. A second independent test lost a verified answer that way, since a sole holder caches both chains, so it must now have twice the room.
 Going by the limit for holes too was rejected: most chats name none, and would then keep a hole open wherever caches differ at all. So such an answer can still outgrow the holder that stays.
 
-**Test.** `crates/protocol/src/placement/cache_tests.rs`.
+The part for holes has since been [replaced](placement-a-long-chat-keeps-a-hole-open.md).
 
-**Cost.** If only such a peer could close a hole, shorter sessions wait for up to 240 s, and not about 12, for the sake of the long one. They are told `no_holder`.
+**Test.** `crates/protocol/src/placement/cache_tests.rs`.

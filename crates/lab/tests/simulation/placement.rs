@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use relay_lab::history::History;
+use relay_lab::history::{End, History};
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_protocol::Request;
 
 use crate::story::Story;
 
@@ -104,4 +107,56 @@ fn unequal_friends_with_room_for_two_chains_hold_every_block_twice() {
     let worlds = orders.into_iter().flat_map(|spans| (1..=10).map(move |seed| (spans, seed)));
     let missed: Vec<_> = worlds.filter(is_missed).collect();
     assert!(missed.is_empty(), "a block has no standby in {} of 40 worlds: {missed:?}", missed.len());
+}
+
+struct ByDefault;
+
+impl Tap for ByDefault {
+    fn request(&mut self, request: &mut Request) {
+        request.trusts_sole_holders = true;
+    }
+}
+
+/// A large peer that is free to move serves 0..4 for an answer, which a small holder of those blocks cannot cache to its end.
+/// Then the only holder of 4..8 suffers the `fault`, and the large peer must close that hole.
+fn after_a_move_into_a_hole(is_public: bool, fault: Fault) -> Story {
+    let class = |name: &str, holds: &str, count: u32, cache: u32| {
+        format!(
+            "{{ class = '{name}', {holds}, count = {count}, cache_positions = {cache}, regions = [1], \
+             step_ms = 1, position_ms = 0.05, load_s = 0.2, up_mbit = 100, down_mbit = 100 }}, "
+        )
+    };
+    let classes = [
+        class("back", "pin = [4, 8]", 1, 16384),
+        class("large", "span = [4, 4]", 0, 16384),
+        class("small", "pin = [0, 4]", 0, 1024),
+    ];
+    let settings = [
+        &format!("peers=[{}]", classes.concat()),
+        &format!("expect={{ verified = {is_public}, capacity_stalls = true }}"),
+        "events=[{ at_s = 0, do = 'join', class = 'large', count = 1 }, \
+         { at_s = 15, do = 'surge', sessions = 1, for_s = 0 }, \
+         { at_s = 16, do = 'join', class = 'small', count = 1 }]",
+        "load.output_tokens=[1500, 1500]",
+    ];
+    let mut story = Story::unstarted(Default::default(), &[], &settings).tapped(ByDefault).started();
+    story.run_until_delivered(500);
+    story.strike_server_of(4, fault);
+    story.run_until_no_holder();
+    story.expect_token_within(25.0);
+    story
+}
+
+#[test]
+fn an_answer_that_a_move_has_left_to_a_small_holder_waits_for_the_large_one_to_move_back() {
+    for is_public in [false, true] {
+        after_a_move_into_a_hole(is_public, Fault::Freeze { for_s: 90.0 }).ends_well();
+    }
+}
+
+#[test]
+fn it_ends_with_an_error_if_the_large_one_stays_needed_where_it_is() {
+    let mut story = after_a_move_into_a_hole(false, Fault::Crash);
+    story.simulation.run_for(265.0);
+    assert_eq!((story.session().end, story.session().tokens.len()), (End::Failed, 1024 - 31));
 }

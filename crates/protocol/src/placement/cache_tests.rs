@@ -14,34 +14,34 @@ fn add(swarm: &mut Swarm, cache_positions: u32, holding: Holding) -> usize {
     peer
 }
 
-/// A large and a small peer hold 0..6, and 6..12 has just lost its holder under a session of this `length`. Also gives the large one.
-fn with_a_hole(seed: u64, length: u32) -> (Swarm, usize) {
-    let mut swarm = Swarm::new(12, seed);
-    let lost = add(&mut swarm, LARGE, Holding::Pinned(Span::new(6, 12)));
-    let large = add(&mut swarm, LARGE, Holding::Any(6));
-    add(&mut swarm, SMALL, Holding::Pinned(Span::new(0, 6)));
-    swarm.sessions = Sessions { replicas: 1, has_stalled: true, expected_length: length, limit: LARGE };
-    swarm.kill(lost);
-    (swarm, large)
-}
-
 #[test]
-fn a_peer_stays_for_a_session_that_only_it_can_cache_while_the_hole_s_holder_may_be_back() {
+fn a_peer_closes_a_hole_at_once_although_only_it_can_cache_a_session() {
     for seed in 0..5 {
-        let (mut swarm, large) = with_a_hole(seed, SMALL / 2 + 1);
-        swarm.run_for(230.0);
-        assert_eq!(swarm.served(large), Span::new(0, 6), "seed {seed}");
-        swarm.run_for(50.0);
+        let mut swarm = Swarm::new(12, seed);
+        let lost = add(&mut swarm, LARGE, Holding::Pinned(Span::new(6, 12)));
+        let large = add(&mut swarm, LARGE, Holding::Any(6));
+        add(&mut swarm, SMALL, Holding::Pinned(Span::new(0, 6)));
+        swarm.sessions = Sessions { replicas: 1, has_stalled: true, limit: LARGE };
+        swarm.kill(lost);
+        swarm.run_for(30.0);
         assert_eq!(swarm.served(large), Span::new(6, 12), "seed {seed}");
     }
 }
 
 #[test]
-fn it_closes_the_hole_at_once_if_its_sessions_fit_twice_in_the_holder_that_stays() {
-    for seed in 0..5 {
-        let (mut swarm, large) = with_a_hole(seed, SMALL / 2);
-        swarm.run_for(30.0);
-        assert_eq!(swarm.served(large), Span::new(6, 12), "seed {seed}");
+fn for_less_than_a_hole_it_moves_only_if_its_sessions_fit_twice_in_a_holder_that_stays() {
+    let (front, back) = (Span::new(0, 6), Span::new(6, 12));
+    for (limit, span) in [(SMALL / 2, back), (SMALL / 2 + 1, front)] {
+        let mut swarm = Swarm::new(12, 0);
+        let [lost, _] = [back; 2].map(|it| add(&mut swarm, LARGE, Holding::Pinned(it)));
+        let large = add(&mut swarm, LARGE, Holding::Any(6));
+        for _ in 0..2 {
+            add(&mut swarm, SMALL, Holding::Pinned(front));
+        }
+        swarm.sessions = Sessions { limit, ..Sessions::default() };
+        swarm.kill(lost);
+        swarm.run_for(60.0);
+        assert_eq!(swarm.served(large), span);
     }
 }
 

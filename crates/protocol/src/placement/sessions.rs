@@ -11,9 +11,7 @@ pub(crate) struct Sessions {
     pub replicas: usize,
     /// Whether some are held up elsewhere.
     pub has_stalled: bool,
-    /// The most positions that any is expected to come to.
-    pub expected_length: u32,
-    /// The most that any may come to.
+    /// The most positions that any may come to.
     pub limit: u32,
 }
 

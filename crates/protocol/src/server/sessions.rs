@@ -23,7 +23,6 @@ impl Server {
         Sessions {
             replicas: active().filter(ties_it_down).count(),
             has_stalled: self.absentees.is_cut() || all().filter(ties_it_down).any(is_stalled),
-            expected_length: cached().map(|it| it.demand().expected_length).max().unwrap_or(0),
             limit: cached().map(|it| it.open.limit).max().unwrap_or(0),
         }
     }

@@ -71,7 +71,8 @@ impl Session {
             WaitReason::Refused { .. } | WaitReason::Repair(..) => {
                 // With a witness again, no holder would have to cache it twice.
                 let is_final = !self.verifier.may_regain_witness(shared);
-                self.too_large(shared, self.stream.length()).filter(|_| is_final).or_else(taps)
+                let error = self.too_large(shared, self.stream.length());
+                error.filter(|it| is_final && !may_move_back(now, shared, it)).or_else(taps)
             }
         };
         self.limit.outgrown_since = error.is_some().then(|| self.limit.outgrown_since.unwrap_or(now));
@@ -129,4 +130,10 @@ impl Session {
     fn likely_length(&self, now: Time, shared: &Shared) -> u32 {
         self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length()
     }
+}
+
+/// Whether a peer that would lift the limit of this `error` has lately moved away, as one does to close a hole.
+fn may_move_back(now: Time, shared: &Shared, error: &GenerateError) -> bool {
+    let &GenerateError::TooLarge { most_positions, blocks, .. } = error else { return false };
+    shared.discovery.membership().former_holders(now, blocks).any(|it| it.cache_positions > most_positions)
 }

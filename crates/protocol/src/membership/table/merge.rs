@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::{Entry, MAX_ENTRIES, Membership, Update};
 use crate::limits::{ADVERT_LIFETIME, DHT_ADVERT_TRUST};
 use crate::membership::advert::Origin;
-use crate::{Advert, GossipEntry, NodeId, PeerState, Time};
+use crate::{Advert, GossipEntry, NodeId, PeerState, Span, Time};
 
 /// A peer takes another's report of a failure on trust only while it is this recent. A push reaches everyone sooner.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
@@ -73,6 +73,7 @@ impl Membership {
         let entry = Entry {
             issued: now.saturating_sub(age),
             changed: Time::ZERO,
+            vacated: (Span::EMPTY, Time::ZERO),
             previous_version: advert.version,
             down_since,
             awaits_refutation: false,
@@ -204,6 +205,9 @@ impl Membership {
                 || !known.advert.has_same_role(&new.advert);
             let Entry { heard, source, answered_ping, round_trip, .. } = *known;
             let changed = if is_major { now } else { known.changed };
+            let held = known.advert.span;
+            let vacated =
+                if held.is_empty() || new.advert.span.covers(held) { known.vacated } else { (held, now) };
             // A rumour that comes back is as new as it was the first time.
             let rumoured = if known.is_down() {
                 known.rumoured.and(new.rumoured)
@@ -212,6 +216,7 @@ impl Membership {
             };
             *known = Entry {
                 changed,
+                vacated,
                 rumoured,
                 previous_version: known.advert.version,
                 heard,

@@ -69,6 +69,8 @@ pub(crate) struct Entry {
     pub issued: Time,
     /// When this node last learned that the peer had come back, or had another span, state or address.
     pub changed: Time,
+    /// The span of which the peer last gave up some blocks, and when this node learned that.
+    vacated: (Span, Time),
     /// The version that `advert` replaced, which others may still be passing on.
     previous_version: u64,
     /// When a probe of the peer failed, here or elsewhere. A newer advert or any word from the peer clears it.
@@ -174,6 +176,14 @@ impl Membership {
     /// Every peer whose advert names some of `span`, also if it is loading, leaving or reported down.
     pub fn possible_holders(&self, span: Span) -> impl Iterator<Item = &Arc<Advert>> {
         self.entries().map(|entry| &entry.advert).filter(move |advert| advert.span.overlaps(span))
+    }
+
+    /// The peers that have moved away from some of `span` within an advert's lifetime. Like silent ones, they may be back.
+    pub fn former_holders(&self, now: Time, span: Span) -> impl Iterator<Item = &Arc<Advert>> {
+        let was_there =
+            move |(vacated, at): (Span, Time)| vacated.overlaps(span) && now - at < ADVERT_LIFETIME;
+        let may_move = |it: &Advert| !it.pinned && it.state != PeerState::Gone;
+        self.entries().filter(move |it| was_there(it.vacated) && may_move(&it.advert)).map(|it| &it.advert)
     }
 
     /// The most peers that went down together and hold every block between them, so that sessions could go on among them.
