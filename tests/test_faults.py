@@ -276,8 +276,8 @@ def test_a_full_swarm_is_busy_until_a_caller_hangs_up(swarm, streamed, prompt_to
 
     caller.close()
     # Far sooner than the session would have ended, or its lease.
-    until(lambda: scrape(peer.metrics)["relay_peer_free_positions"] == 10000, within=2)
-    assert gateway.metric("gateway_sessions_total hung_up") == 1
+    is_freed = lambda: scrape(peer.metrics)["relay_peer_free_positions"] == 10000
+    until(lambda: is_freed() and gateway.metric("gateway_sessions_total hung_up") == 1, within=2)
     next(stream(gateway, **newcomer))
 
 
