@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 603
+## Fixed: 604
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -326,6 +326,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
 - [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
 - [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
+- [An old invitation sent a founder's prompt to the member whom she had shut out](invite-an-old-invitation-sends-a-prompt-to-the-shut-out.md)
 - [An old invitation in `RELAY_JOIN` undid a new key](invite-an-old-invitation-undoes-a-new-key.md)
 - [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)

@@ -2,14 +2,15 @@
 
 use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use relay_model::Sampling;
-use relay_net::{About, NetError, SwarmKey};
+use relay_net::{About, SwarmKey};
 use relay_protocol::Request;
 
 use crate::draft_flag::DraftFlag;
+use crate::swarm::keys::{self, Source};
 use crate::verify_flags::VerifyFlags;
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
@@ -23,8 +24,12 @@ pub struct Private {
 }
 
 impl Private {
-    pub fn key(&self) -> Result<Option<SwarmKey>, NetError> {
-        self.swarm_key.as_deref().map(SwarmKey::load).transpose()
+    /// `data` is the command's `--data`.
+    pub fn key(&self, data: Option<&Path>) -> anyhow::Result<Option<SwarmKey>> {
+        let Some(file) = &self.swarm_key else { return Ok(None) };
+        let key = SwarmKey::load(file)?;
+        keys::admit(key, Source::File(file), data)?;
+        Ok(Some(key))
     }
 }
 

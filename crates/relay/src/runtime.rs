@@ -1,5 +1,7 @@
 //! What the commands that use the network run on.
 
+use crate::swarm::keys;
+
 /// A gateway's client is one task, so more threads than a few would only idle.
 const GATEWAY_THREADS: usize = 4;
 
@@ -18,7 +20,12 @@ fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> any
     // Each connection takes a file, and so does each caller of a gateway.
     crate::system::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let result = runtime.block_on(command);
+    let result = runtime.block_on(async {
+        tokio::select! {
+            result = command => result,
+            refusal = keys::until_replaced() => Err(refusal.into()),
+        }
+    });
     // A read of stdin, or a long batch, must not hold up the exit.
     runtime.shutdown_background();
     result

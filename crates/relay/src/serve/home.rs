@@ -2,14 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
 use relay_model::Model;
 
 use super::data::Data;
-use super::{founder, seat};
-use crate::failure::BadInput;
+use super::seat;
 use crate::output::Output;
-use crate::swarm::{Label, Memory, Swarm, default_model};
+use crate::swarm::keys::{self, Source};
+use crate::swarm::{Label, Memory, Swarm, default_model, founder};
 
 pub struct Home {
     /// `--data`, or what takes its place: a founder's folder, or a member's [`seat`].
@@ -30,10 +29,6 @@ impl Home {
         swarm: &mut Swarm,
         output: Output,
     ) -> anyhow::Result<Home> {
-        let advice = "you have deleted this swarm's key, but the invitation to join by still has it, so nobody would be shut out; \
-                      for the new key, give no invitation and unset RELAY_JOIN; to stay in the old swarm, leave out --invite";
-        let shared_key = swarm.key.filter(|_| invites && swarm.is_invited());
-        ensure!(!shared_key.is_some_and(|key| founder::has_deleted(key, dir)), BadInput(advice.into()));
         swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
         let mut home = match dir {
             Some(dir) => {
@@ -68,7 +63,8 @@ impl Home {
         if let Some(model) = &home.model {
             swarm.check_unchanged(&home.memory, model.info())?;
         }
-        if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
+        let (Some(data), Some(label)) = (&home.data, label) else { return Ok(home) };
+        if invites {
             // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
             let has_key = kept_key.is_some_and(|key| home.memory.had_key(key));
             if swarm.key.is_none() && !has_key && founder::had_own_key(data.dir(), &home.memory, &label) {
@@ -76,9 +72,18 @@ impl Home {
             }
             home.founds_by_invitation = !home.memory.has_joined(&label);
             if swarm.key.is_none() && (home.founds_by_invitation || has_key) {
-                (swarm.key, home.key_file) = Some(founder::key(data.dir(), &label, output)?).unzip();
-                swarm.is_own_key = true;
+                let (key, file) = founder::key(data.dir(), &label, output)?;
+                keys::admit(key, Source::Founder(&file), dir)?;
+                (swarm.key, swarm.key_file, swarm.is_own_key) = (Some(key), Some(file.clone()), true);
+                home.key_file = Some(file);
             }
+        }
+        if let (Some(key), Some(file), Some(last)) = (swarm.key, &swarm.key_file, home.memory.key_hash())
+            && !home.memory.had_key(key)
+            && (home.memory.founded_privately() == Some(label.clone())
+                || home.memory.had_own_key(&label) == Some(true))
+        {
+            keys::succeed(last, file, data.dir());
         }
         Ok(home)
     }

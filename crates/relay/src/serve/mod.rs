@@ -5,7 +5,6 @@ mod cgroup;
 mod contribution;
 mod data;
 mod door;
-mod founder;
 mod home;
 mod host_name;
 mod last_span;
@@ -122,7 +121,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let mut swarm = args.swarm.resolve(output).await?;
+    let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;
     let Home { data, mut memory, model, founds_by_invitation, key_file } =
         Home::open(args.data.as_deref(), args.invite, &mut swarm, output)?;
     if args.die_with_parent && data.is_none() {

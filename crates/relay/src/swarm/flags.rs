@@ -1,6 +1,6 @@
 //! The three ways to name a swarm: an invitation, an address, or `--nearby`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::ensure;
@@ -8,6 +8,7 @@ use clap::builder::BoolishValueParser;
 use relay_model::ModelSpec;
 use relay_net::{JoinTarget, NetError};
 
+use super::keys::{self, Source};
 use super::{Invitation, Swarm};
 use crate::failure::BadInput;
 use crate::flags::Private;
@@ -82,22 +83,33 @@ impl Invited {
     }
 
     pub async fn resolve(&self, output: Output) -> anyhow::Result<Swarm> {
-        self.flags.resolve_with(self.invitation.clone().map(WayIn::Invitation), output).await
+        self.resolve_for(None, output).await
+    }
+
+    /// For a peer, whose `--data` may know that the key was replaced.
+    pub async fn resolve_for(&self, data: Option<&Path>, output: Output) -> anyhow::Result<Swarm> {
+        self.flags.resolve_with(self.invitation.clone().map(WayIn::Invitation), data, output).await
     }
 }
 
 impl SwarmFlags {
     pub async fn resolve(&self, output: Output) -> anyhow::Result<Swarm> {
-        self.resolve_with(None, output).await
+        self.resolve_with(None, None, output).await
     }
 
-    async fn resolve_with(&self, first: Option<WayIn>, output: Output) -> anyhow::Result<Swarm> {
-        let (model, weights, key) = (self.model.clone(), self.weights.clone(), self.private.key()?);
+    async fn resolve_with(
+        &self,
+        first: Option<WayIn>,
+        data: Option<&Path>,
+        output: Output,
+    ) -> anyhow::Result<Swarm> {
+        let (model, weights) = (self.model.clone(), self.weights.clone());
         let mut swarm = Swarm {
             join: Vec::new(),
             model,
             invited_to: None,
-            key,
+            key: None,
+            key_file: None,
             is_own_key: false,
             weights,
             no_gossip: self.no_gossip,
@@ -116,6 +128,11 @@ impl SwarmFlags {
                     (swarm.key, swarm.invited_to) = (invitation.key(), Some(invitation.model_id()));
                 }
             }
+        }
+        if !swarm.is_invited() {
+            (swarm.key, swarm.key_file) = (self.private.key(data)?, self.private.swarm_key.clone());
+        } else if let Some(key) = swarm.key {
+            keys::admit(key, Source::Invitation, data)?;
         }
         if self.nearby {
             swarm.join.extend(mdns::find(swarm.key.is_some(), output).await?);

@@ -99,7 +99,7 @@ impl Memory {
         self.pin.as_ref().map(Pin::label)
     }
 
-    fn is_private(&self) -> bool {
+    pub fn is_private(&self) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.is_private)
     }
 
@@ -116,8 +116,13 @@ impl Memory {
             .map_or(Some(false), |pin| pin.is_own_key)
     }
 
-    pub fn has_retired(&self, key: SwarmKey) -> bool {
-        self.pin.as_ref().is_some_and(|pin| pin.retired_keys.contains(&key_hash(key)))
+    /// Of the swarm that it was last in.
+    pub fn key_hash(&self) -> Option<&String> {
+        self.pin.as_ref()?.key_hash.as_ref()
+    }
+
+    pub fn retired_keys(&self) -> &[String] {
+        self.pin.as_ref().map_or(&[], |pin| &pin.retired_keys)
     }
 
     /// Its own key is gone. It is to found a swarm with a new one, whichever it had joined.

@@ -5,7 +5,9 @@
 
 mod acquaintances;
 mod flags;
+pub mod founder;
 mod invitation;
+pub mod keys;
 mod memory;
 mod pin;
 
@@ -53,6 +55,8 @@ pub struct Swarm {
     /// The model that the user's invitation is to.
     invited_to: Option<u64>,
     pub key: Option<SwarmKey>,
+    /// The file that `key` is from, unless an invitation had it.
+    pub key_file: Option<PathBuf>,
     /// Whether `key` is the one that the peer's folder keeps as a founder's.
     pub is_own_key: bool,
     pub weights: Option<PathBuf>,
@@ -217,6 +221,10 @@ impl Swarm {
         fallback: Fallback,
         output: Output,
     ) -> Option<(NodeOptions, bool)> {
+        // One who was shut out of a private swarm may since have opened a public one.
+        if self.key.is_none() && memory.is_private() && !named.is_empty() {
+            return None;
+        }
         let (info, mut peers) = (model.info(), memory.peers_running(model.info()));
         if fallback == Fallback::AnyPeer {
             peers.extend(memory.local_peers_running(info));

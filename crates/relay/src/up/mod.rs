@@ -44,7 +44,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;
 
-    let founder = NodeOptions { key: args.private.key()?, ..NodeOptions::new(model.clone(), Vec::new()) };
+    let founder = NodeOptions { key: args.private.key(None)?, ..NodeOptions::new(model.clone(), Vec::new()) };
     let options = PeerOptions::new(founder.clone(), Holding::Any(0));
     let bootstrap = Peer::start(PeerOptions { listen: args.listen, ..options }).await?;
     let address = bootstrap.address();

@@ -14,6 +14,7 @@ mod liars;
 mod not_finite;
 mod prefill;
 mod private;
+mod replaced_keys;
 mod restarts;
 mod saving;
 mod secrets;

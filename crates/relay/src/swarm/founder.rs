@@ -10,10 +10,11 @@ use relay_disk::Readers;
 use relay_model::ModelInfo;
 use relay_net::{Identity, SwarmKey};
 
+use super::keys::{Record, hash_in};
+use super::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 use crate::failure::BadInput;
 use crate::flags::cache_dir;
 use crate::output::Output;
-use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 
 /// In the user's state, it has a folder for each swarm that was founded without `--data`.
 const FOUNDED_FOLDER: &str = "founded";
@@ -42,9 +43,13 @@ pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
 
 /// The memory of the swarm that was founded from the place on the web that `--model` names, if any.
 pub fn memory_by_source(swarm: &Swarm) -> Memory {
-    let all = relay_disk::state_dir().and_then(|state| fs::read_dir(state.join("founded")));
-    let mut memories = all.into_iter().flatten().flatten().map(|folder| Memory::cached(folder.path()));
-    memories.find(|memory| swarm.names_source_of(memory)).unwrap_or_default()
+    folders().map(Memory::cached).find(|memory| swarm.names_source_of(memory)).unwrap_or_default()
+}
+
+/// Those of the swarms that were founded without `--data`.
+pub fn folders() -> impl Iterator<Item = PathBuf> {
+    let all = relay_disk::state_dir().and_then(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
+    all.into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
 /// Earlier releases kept a founder's files in the cache. Those of the test model's founder were only a key. Others that
@@ -100,25 +105,22 @@ pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
     .ok()
 }
 
-/// Whether this machine founded the swarm of `key`, in `data` or with no `--data`, and has deleted or replaced the key.
-pub fn has_deleted(key: SwarmKey, data: Option<&Path>) -> bool {
-    let founded =
-        relay_disk::state_dir().into_iter().flat_map(|state| fs::read_dir(state.join(FOUNDED_FOLDER)));
-    founded.flatten().flatten().map(|entry| entry.path()).chain(data.map(PathBuf::from)).any(|folder| {
-        let memory = Memory::cached(folder.clone());
-        if memory.has_retired(key) {
-            let kept = memory.label().and_then(|model| kept_key(&folder, &model));
-            return kept.is_none_or(|restored| restored.to_bytes() != key.to_bytes());
-        }
-        memory
-            .label()
-            .filter(|model| memory.had_key(key) && had_own_key(&folder, &memory, model))
-            .is_some_and(|model| {
-                let is_first =
-                    exists(&folder.join(KEY_FILE)) && owner(&folder).ok().is_none_or(|owner| owner == model);
-                !is_first && !exists(&later_file(&folder, &model))
-            })
-    })
+/// What `folder` tells of the keys that it has kept as a founder's, with their hashes.
+pub fn records_in(folder: &Path) -> Vec<(String, Record)> {
+    let memory = Memory::cached(folder.into());
+    let Some(model) = memory.label() else { return Vec::new() };
+    let (first, later) = (folder.join(KEY_FILE), later_file(folder, &model));
+    let is_first = !exists(&later) && owner(folder).ok().is_none_or(|owner| owner == model);
+    let usual = if is_first { first } else { later };
+    let record = |hash: &String, has_successor| {
+        let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let is_key = |file: &PathBuf| file.file_name().is_some_and(|name| name == KEY_FILE) || is_later(file);
+        let file = files.filter(is_key).find(|file| hash_in(file).as_ref() == Some(hash));
+        (hash.clone(), Record { file: file.unwrap_or_else(|| usual.clone()), has_successor })
+    };
+    let last = memory.key_hash().filter(|_| had_own_key(folder, &memory, &model));
+    let retired = memory.retired_keys().iter().map(|hash| record(hash, true));
+    last.map(|hash| record(hash, false)).into_iter().chain(retired).collect()
 }
 
 /// Whether `folder`, whose memory that is, last ran `model` with a key that it kept itself. After an earlier release
@@ -133,6 +135,11 @@ pub fn had_own_key(folder: &Path, memory: &Memory, model: &Label) -> bool {
 
 fn later_file(folder: &Path, model: &Label) -> PathBuf {
     folder.join(format!("swarm-{}.key", model.0))
+}
+
+fn is_later(file: &Path) -> bool {
+    let label = || file.file_name()?.to_str()?.strip_prefix("swarm-")?.strip_suffix(".key");
+    label().is_some_and(Label::is_well_formed)
 }
 
 /// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
@@ -159,7 +166,7 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
 }
 
 /// A broken link counts.
-fn exists(file: &Path) -> bool {
+pub fn exists(file: &Path) -> bool {
     file.symlink_metadata().is_ok()
 }
 
