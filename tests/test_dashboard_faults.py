@@ -7,7 +7,7 @@ import pytest
 from actor import GREETING
 from harness import Swarm
 from playwright.sync_api import expect
-from test_dashboard import boxes, browser, kept, open_chat, page, say, type_in  # noqa: F401
+from test_dashboard import CHROMIUM, boxes, browser, kept, open_chat, page, say, type_in  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -92,6 +92,42 @@ def test_no_typed_text_is_lost_to_a_failure_a_regeneration_or_a_reload(actor, pa
     expect(box).to_have_value("draft\n\nfailed\n\nregenerated\n\nreloaded")
 
 
+def test_typed_text_and_unsaved_edits_pass_from_a_closed_tab_to_the_next_and_not_from_an_open_one(actor, browser):
+    with browser.new_context() as context:
+        first = open_chat(context.new_page(), actor.url)
+        type_in(first, "one")
+        first.route("**/v1/chat/completions", lambda call: call.abort())
+        for text in ["failed", "open"]:
+            button(first, "Edit").click()
+            first.get_by_label("Your question").fill(text)
+            if text == "failed":
+                say(first, button(first, "Save").click)
+        second = open_chat(context.new_page(), actor.url)
+        expect(second.get_by_label("Prompt")).to_have_value("")
+        second.get_by_label("Prompt").fill("typed")
+        for tab in [first, second]:
+            name = tab.evaluate("sessionStorage.entry")
+            tab.close()
+            (blank := context.new_page()).goto(f"{actor.url}/icon.svg")
+            blank.evaluate("name => navigator.locks.request(name, () => {})", name)
+
+        third = open_chat(context.new_page(), actor.url)
+        expect(third.get_by_label("Prompt")).not_to_have_value("")
+        typed = third.get_by_label("Prompt").input_value()
+        assert sorted(typed.split("\n\n")) == ["failed", "open", "typed"]
+        assert type_in(third, typed)[-1] == ("user", typed)
+        third.close()
+        expect(open_chat(context.new_page(), actor.url).get_by_label("Prompt")).to_have_value("")
+
+
+def test_typed_text_outlasts_the_browser(actor, browser, tmp_path):
+    for expected in ["Tell me about lanternfish.", "Half a thought"]:
+        with browser.browser_type.launch_persistent_context(tmp_path, executable_path=CHROMIUM) as context:
+            box = open_chat(context.new_page(), actor.url).get_by_label("Prompt")
+            expect(box).to_have_value(expected)
+            box.fill("Half a thought")
+
+
 def test_a_deletion_can_be_undone(actor, page):
     type_in(open_chat(page, actor.url), "one")
     button(page, "Delete").click()
@@ -143,6 +179,15 @@ def test_an_answer_keeps_its_lines(actor, page):
     assert all(part in page.inner_text(".answer") for part in text.split("\n\n"))
 
 
+def test_an_answer_keeps_the_signs_that_are_no_markup(actor, page):
+    parts = ["2*3*4 = 24", "Call __init__ first", r"del C:\Users\*.txt", "As [1] says", "[1]: https://a.example/one"]
+    text = "\n\n".join([*parts, "**Bold**, *slanted* and `code`"])
+    page.route("**/v1/chat/completions", lambda call: call.fulfill(body=chunk(text, "stop") + "data: [DONE]\n\n"))
+    type_in(open_chat(page, actor.url), "one")
+    expect(page.locator(".answer p")).to_have_text([*parts, "Bold, slanted and code"])
+    expect(page.locator(".answer :is(strong, em, code, a)")).to_have_text(["[1]", "Bold", "slanted", "code"])
+
+
 def test_an_answer_that_is_cut_short_replaces_no_whole_one(actor, page):
     type_in(open_chat(page, actor.url), "one")
     page.get_by_label("Tokens").fill("1")
@@ -161,6 +206,21 @@ def test_what_is_typed_and_asked_before_the_gateway_s_first_answer_is_obeyed(gat
     held[0].continue_()
     expect(page.locator("#story")).to_contain_text("Done")
     assert len(page.inner_text(".answer").split()) == 3
+
+
+def test_a_default_does_not_run_into_what_is_being_typed(gateway, page):
+    held = []
+    page.route("**/swarm", lambda call: call.continue_() if held else held.append(call))
+    page.goto(gateway.url)
+    while not held:
+        page.wait_for_timeout(20)
+    page.get_by_label("Tokens").focus()
+    held[0].continue_()
+    expect(page.locator("#health")).to_have_text("All 8 blocks are held")
+    page.keyboard.type("3")
+    with page.expect_request("**/v1/completions") as call:
+        button(page, "Run").click()
+    assert (call.value.post_data_json["max_tokens"], call.value.post_data_json["temperature"]) == (3, 0.8)
 
 
 def with_picture(page, change):

@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 604
+## Fixed: 607
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -206,8 +206,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A hop that only a few others held whole had no tap](copies-no-tap-where-three-hold-a-hop.md)
 - [The copy of half a hop was closed when the other half found no holder](copies-one-half-goes-with-the-other.md)
 - [Peers that had slowed down won the draw for copies](copies-slowed-peers-win-the-draw.md)
+- [Typed text was lost when its tab was closed](dashboard-a-closed-tab-loses-typed-text.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
 - [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
+- [A default ran into the digits that were being typed](dashboard-a-default-runs-into-typed-digits.md)
 - [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
 - [A question that was asked before unlocking landed in the address bar](dashboard-a-question-in-the-address-bar.md)
 - [The dashboard recorded a reload as a failure](dashboard-a-reload-is-called-a-failure.md)
@@ -219,6 +221,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)

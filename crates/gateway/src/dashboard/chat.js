@@ -5,6 +5,7 @@ import { $, html, write } from "./draw.js";
 import * as history from "./history.js";
 import { Run, session } from "./session.js";
 import { AnswerTurn, NOTES, editedIn, isLeftOut, questionTurn } from "./turn.js";
+import * as typed from "./typed.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
 const TOKENS_OF_NOISE = 16000;
@@ -19,13 +20,21 @@ let rewording = "";
 /** The conversations that this page has deleted, oldest first. */
 const deleted = [];
 
-form.prompt.value = sessionStorage.getItem("draft") ?? form.prompt.value;
+form.prompt.value = typed.ofThisTab() ?? form.prompt.value;
+typed.adopt((texts) => {
+  if (form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
+  rescue(...texts);
+  keepTyped();
+});
+// A tab that crashes or is discarded gets no `pagehide`.
+for (const event of ["input", "click"]) addEventListener(event, () => keepTyped());
+addEventListener("beforeunload", (event) => keepTyped() || event.preventDefault());
 addEventListener("pagehide", () => {
-  const isBegun = running && hasWords(chat.messages.at(-1));
-  if (isBegun) save();
-  rescue(...editedIn($("#talk")), isBegun ? "" : rewording);
-  sessionStorage.removeItem("draft");
-  if (form.prompt.value) sessionStorage.setItem("draft", form.prompt.value);
+  if (running && hasWords(chat.messages.at(-1))) {
+    save();
+    rewording = "";
+  }
+  keepTyped();
 });
 form.prompt.onkeydown = (event) => {
   // A phone's keyboard has no other way to start a new line.
@@ -45,8 +54,9 @@ export function offerChat(picture, callbacks, isAsked) {
     if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
-    form.tokens.value ||= Math.min(TOKENS_OF_NOISE, Math.ceil(Math.min(model.context, cache) / 2));
-    form.temperature.value ||= 0.8;
+    // The user may be about to type in either box, and a value that came now would run into hers.
+    form.tokens.placeholder = Math.min(TOKENS_OF_NOISE, Math.ceil(Math.min(model.context, cache) / 2));
+    form.temperature.placeholder = 0.8;
   }
   open(chat);
 
@@ -69,9 +79,12 @@ export function offerChat(picture, callbacks, isAsked) {
   form.onsubmit = (event) => {
     event.preventDefault();
     if (running || !form.prompt.value.trim()) return;
-    // Random weights hold no conversation, so each of their runs stands alone.
-    ask(form.prompt.value, model.chats ? chat.messages.length : 0);
+    const content = form.prompt.value;
     if (model.chats) form.prompt.value = "";
+    // The conversation may need the room.
+    keepTyped();
+    // Random weights hold no conversation, so each of their runs stands alone.
+    ask(content, model.chats ? chat.messages.length : 0);
   };
   history.watch((theirs) => {
     const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;
@@ -88,10 +101,17 @@ function newChat() {
 const find = (wanted) => history.saved().find(({ id }) => id === wanted);
 const hasWords = ({ role, content, reasoning_content }) => role === "assistant" && Boolean(content || reasoning_content);
 
+const joined = (...texts) => [...new Set(texts.filter(Boolean))].join("\n\n");
+
 /** Adds typed `texts` that would otherwise be lost to the prompt box. */
 function rescue(...texts) {
-  const all = new Set([form.prompt.value, ...texts].filter(Boolean));
-  if (texts.some(Boolean)) form.prompt.value = [...all].join("\n\n");
+  if (texts.some(Boolean)) form.prompt.value = joined(form.prompt.value, ...texts);
+}
+
+/** False if some of it would be lost with the tab. */
+function keepTyped() {
+  const prompt = form.prompt.value === form.prompt.defaultValue ? "" : form.prompt.value;
+  return typed.keep(joined(prompt, ...editedIn($("#talk")), rewording));
 }
 
 function open(next) {
@@ -140,8 +160,9 @@ async function ask(content, index) {
   if (!isBranch) save();
   showControls();
 
-  // An empty box gives NaN, which JSON writes as null: the gateway's default.
-  const settings = { max_tokens: form.tokens.valueAsNumber, temperature: form.temperature.valueAsNumber };
+  // A placeholder that is a word gives NaN, which JSON writes as null: the gateway's default.
+  const numberIn = (box) => Number(box.value || box.placeholder);
+  const settings = { max_tokens: numberIn(form.tokens), temperature: numberIn(form.temperature) };
   const [path, prompt] = model.chats ? ["v1/chat/completions", { messages }] : ["v1/completions", { prompt: content }];
   const run = new Run(model, page, turn, form.sabotage.checked);
   await run.follow(stream(path, { ...settings, ...prompt }, running.signal), running.signal);
@@ -171,6 +192,7 @@ function showControls() {
   for (const control of ["#chats", "#clear", "#forget", "#undo"]) $(control).disabled = Boolean(running);
   $("#talk").classList.toggle("busy", Boolean(running));
   write($("#run"), running ? "Stop" : model.chats ? "Send" : "Run");
+  keepTyped();
 }
 
 async function save() {

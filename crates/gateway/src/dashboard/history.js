@@ -36,9 +36,9 @@ export function forget(id) {
   backUp(PREFIX + id).catch(() => {});
 }
 
-/** Calls `changed` whenever another tab changes the storage, with the conversation that it has saved, if any. */
+/** Calls `changed` whenever another tab changes the conversations, with the one that it has saved, if any. */
 export function watch(changed) {
-  addEventListener("storage", ({ key, newValue }) => changed(key?.startsWith(PREFIX) ? parse(newValue) : null));
+  addEventListener("storage", ({ key, newValue }) => (key === null || key.startsWith(PREFIX)) && changed(parse(newValue)));
 }
 
 /**

@@ -4,6 +4,7 @@ use axum::response::{IntoResponse, Response};
 use pulldown_cmark::{Alignment, CodeBlockKind, Event, Options, Parser, Tag, TagEnd, html};
 use serde_json::json;
 
+use super::as_meant;
 use crate::api::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::Caller;
@@ -27,10 +28,10 @@ pub async fn render(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
 fn to_html(text: &str) -> Option<String> {
     let parser = (text.len() <= MOST_BYTES)
         .then(|| Parser::new_ext(text, Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH))?;
-    let events = Vec::from_iter(parser.take(MOST_EVENTS).map(harmless));
+    let events = Vec::from_iter(parser.into_offset_iter().take(MOST_EVENTS));
     (events.len() < MOST_EVENTS).then(|| {
         let mut html = String::new();
-        html::push_html(&mut html, events.into_iter());
+        html::push_html(&mut html, as_meant::restore(text, events.into_iter()).into_iter().map(harmless));
         html
     })
 }
@@ -75,5 +76,77 @@ mod tests {
         assert_eq!([to_html(&table), to_html(&"a".repeat(MOST_BYTES + 1))], [None, None]);
         let links = format!("[a]: https://{}\n\n{}", "&".repeat(30_000), "[a] ".repeat(8000));
         assert!(to_html(&links).is_none_or(|html| html.len() < 2 << 20));
+    }
+
+    #[test]
+    fn signs_that_are_no_markup_stay() {
+        let texts = r"2*3*4 = 24
+            a*b + c*d
+            2**3**4
+            (a+b)*c*(d+e)
+            x***y***z
+            __init__ and __FILE__ in __main__.py
+            C:\Users\*.txt, C:\*, dir\*.md and C:\_old\.git
+            \\server\share
+            \(x^2\) and \[y\_1\] and ^\d+\.\d+$
+            src/*.rs and tests/*.rs
+            **/*.js or **/build/**
+            COUNT(*) and SUM(*)
+            .*foo.*
+            int *p = a*b;
+            f(*args, **kwargs)
+            ~a~ and 1~2 or 3~4
+            handlers[i](x)
+            [1]: https://a.example/one
+            [Note]: unused";
+        for text in texts.lines().map(str::trim) {
+            assert_eq!(to_html(text).unwrap(), format!("<p>{text}</p>\n"));
+        }
+        for (text, part) in [
+            ("&lt; is <", "&amp;lt; is &lt;"),
+            ("make \\\nall", "make \\<br />\nall"),
+            (
+                "See [1].\n\n[1]: https://a.example\n[1]: again\n\nEnd",
+                ">[1]</a>.</p>\n<p>[1]: https://a.example<br />\n[1]: again</p>",
+            ),
+            ("rows[0][1]\n\n[1]: a", "<p>rows[0][1]</p>"),
+            ("- [1]: a\n- b\n\n> [2]: c", "<p>[1]: a</p>\n</li>"),
+            ("> [2]: c\n\nd", "<p>[2]: c</p>\n</blockquote>"),
+            ("|a|b|\n|-|-|\n|size|the |x| of it|", "<td>the|x| of it</td>"),
+        ] {
+            let html = to_html(text).unwrap();
+            assert!(html.contains(part), "{html}");
+        }
+    }
+
+    #[test]
+    fn ordinary_markdown_is_formatted_as_by_the_library_alone() {
+        let texts = [
+            "*a* _b_ **c** __d e__ ***f*** ~~g~~ (*h*) \"**i**\" **j:** **K**ey *`l`* **/api/users**, **2** * **3**",
+            "这是**重点**和*斜体*内容",
+            r"\*stars\*, snake\_case, \$5 and \# one",
+            "# Title\n\n1. **One**: [a](https://a.example) <https://b.example>\n   - *two*\n\n> three\n\n---",
+            "`a\\*b` `[1]: c`\n\n```sh\n[1]: d \\* &lt;\n```\n\n    [2]: e\n",
+            "| a | b |\n|---|---|\n| c \\| d | **e** |\n| f |\n",
+        ];
+        for text in texts {
+            let mut usual = String::new();
+            html::push_html(
+                &mut usual,
+                Parser::new_ext(text, Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH),
+            );
+            assert_eq!(to_html(text).unwrap(), usual);
+        }
+    }
+
+    #[test]
+    fn any_short_mix_of_marks_is_formatted_and_keeps_its_word() {
+        let pieces = ["*", "__", "~", "\\", "[", "]", "]: ", "\n", "> ", "- ", "|", "|-|\n", " ", "é"];
+        for number in 0..pieces.len().pow(5) {
+            let text = String::from_iter(
+                (0..5).map(|place| pieces[number / pieces.len().pow(place) % pieces.len()]),
+            );
+            assert!(to_html(&text).unwrap().matches('é').count() >= text.matches('é').count(), "{text:?}");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its conversation
 //! is a caller of `/v1` like any other.
 
+mod as_meant;
 mod excerpt;
 mod markdown;
 
@@ -23,7 +24,7 @@ use crate::options::Button;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
@@ -35,6 +36,7 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/chat.js", "text/javascript", include_str!("chat.js")),
     ("/history.js", "text/javascript", include_str!("history.js")),
     ("/turn.js", "text/javascript", include_str!("turn.js")),
+    ("/typed.js", "text/javascript", include_str!("typed.js")),
     ("/draw.js", "text/javascript", include_str!("draw.js")),
     ("/map.js", "text/javascript", include_str!("map.js")),
     ("/session.js", "text/javascript", include_str!("session.js")),
