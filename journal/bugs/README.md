@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 607
+## Fixed: 608
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -291,6 +291,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)

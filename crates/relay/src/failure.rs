@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::io::{self, Write};
-use std::process::ExitCode;
 
 use relay_model::{InputError, ModelError};
 use relay_net::NetError;
@@ -66,14 +65,14 @@ impl Code {
     }
 }
 
-/// Tells the user what went wrong.
-pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
+/// Tells the user what went wrong, and gives the exit code.
+pub fn report(error: &anyhow::Error, output: Output) -> u8 {
     let code = error.chain().find_map(Code::of).unwrap_or(Code::Failed);
     let message = harmless(format_args!("{error:#}"));
     stderr::line(format_args!("error: {message}"));
     // A closed pipe may be the very error.
     let _ = output.event(&Event::Error { code, message });
-    ExitCode::from(code.exit_code())
+    code.exit_code()
 }
 
 /// Ends as clap does on bad usage or `--help`. But clap repeats arguments and variables, which may be invitations.

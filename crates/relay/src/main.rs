@@ -162,11 +162,13 @@ fn main() -> ExitCode {
         Command::LabNode => processes::node_main().map_err(Into::into),
         #[cfg(target_os = "linux")]
         Command::Lab(args) => {
-            return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
+            return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output).into());
         }
         Command::Sandbox { service } => relay_gateway::sandbox_main(&service).map_err(Into::into),
         Command::Export(args) => export::run(args, output),
     };
     let _ = stderr::Stderr.flush();
-    result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)
+    let code = result.map_or_else(|error| failure::report(&error, output), |()| 0);
+    let _ = std::io::stdout().flush();
+    system::exit(code)
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::time::Duration;
-use std::{env, io, process, thread};
+use std::{env, io, thread};
 
 #[cfg(unix)]
 pub use self::unix::*;
@@ -11,6 +11,16 @@ pub use self::windows::*;
 
 /// After a second signal, a command has this long to close its router's port and say why it ends.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// Ends the process at once, without its libraries' exit handlers. A GPU's driver takes itself apart in those, and crashes any
+/// thread that is still computing or freeing memory. Nothing is flushed.
+pub fn exit(code: u8) -> ! {
+    #[cfg(unix)]
+    signal_hook::low_level::exit(code.into());
+    // Windows ends the other threads first.
+    #[cfg(windows)]
+    std::process::exit(code.into());
+}
 
 impl StopSignals {
     /// From here on the first does not end the process. The second does, even if the command is stuck in writing to its terminal.
@@ -22,7 +32,7 @@ impl StopSignals {
         thread::spawn(move || {
             (0..2).for_each(|_| runtime.block_on(watched.next()));
             thread::sleep(LAST_WORDS);
-            process::exit(1)
+            exit(1)
         });
         StopSignals::listen()
     }

@@ -17,7 +17,7 @@ mod totals;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
-use std::{io, process, thread};
+use std::{io, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -116,7 +116,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            process::exit(0)
+            system::exit(0)
         });
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();

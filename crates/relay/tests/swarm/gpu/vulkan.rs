@@ -1,5 +1,8 @@
 //! `--device vulkan`, on lavapipe: Mesa's driver that computes on the CPU.
 
+use std::io::Write;
+use std::process::Stdio;
+
 use super::*;
 
 #[test]
@@ -37,4 +40,21 @@ fn vulkan_is_never_automatic_and_refuses_a_driver_that_only_imitates_a_gpu() {
     refusal("--device vulkan", "none", &["there is no Vulkan driver"]);
     Process::start(&mut machine.relay("serve --device vulkan:1"))
         .expect_error(1, &["no such GPU", "vulkan:0 is llvmpipe"]);
+}
+
+#[test]
+fn a_reference_run_ends_with_its_own_exit_code_even_while_sessions_are_on_the_gpu() {
+    let machine = Machine::with(&models::llama_in_one_format());
+    let long = r#"{"prompt":[1],"max_tokens":100}"#;
+    // The crash is a race, which the driver's exit handlers lose in most runs.
+    for _ in 0..3 {
+        assert_eq!(machine.reference("--device vulkan", ONE_TOKEN).expect_exit(0).len(), 1);
+        let mut command = machine.relay("reference --device vulkan --threads 2");
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        // So the first answer cannot be written, while the others are being computed.
+        drop(child.stdout.take());
+        writeln!(child.stdin.take().unwrap(), "{ONE_TOKEN}\n{long}\n{long}").unwrap();
+        assert_eq!(child.wait().unwrap().code(), Some(1));
+    }
 }
