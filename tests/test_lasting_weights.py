@@ -125,6 +125,24 @@ def test_a_running_holder_gives_its_copies_once_its_file_is_overwritten(world):
     assert parts(world.folder / "newcomer") == world.parts
 
 
+@pytest.mark.parametrize("has_data", [True, False])
+def test_a_peer_whose_file_is_overwritten_fetches_the_blocks_that_it_moves_to(world, has_data):
+    file, place = shutil.copytree(world.folder / "model", world.folder / "own"), "data" if has_data else "weights"
+    back = world.serve(world.folder / "whole", "--blocks 4..8")
+    back.until("serving")
+    mover = world.swarm.keep(Process(f"serve --join {world.founder.address} --span 4 --model {file} --{place} {world.folder}/mover"))
+    assert mover.until("serving")["blocks"] == [0, 4]
+    assert bool(list(world.folder.glob("mover/**/block-*"))) == has_data
+    world.serve(world.folder / "front", "--blocks 0..4").until("serving")
+    weights = file / "model.safetensors"
+    weights.write_bytes(bytes(weights.stat().st_size))
+
+    back.child.terminate()
+    assert mover.until("serving")["blocks"] == [4, 8]
+    back.child.wait()
+    assert world.answers() and not any(weights.read_bytes())
+
+
 def test_a_founder_reads_a_file_that_comes_after_her_start(world):
     world.founder.kill()
     away = (world.folder / "model").rename(world.folder / "away")

@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 608
+## Fixed: 609
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -666,6 +666,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
 - [A holder with `--model FILE` kept no weights in its `--data`](weights-a-holder-keeps-none-of-its-file.md)
 - [A paused peer held up, for ever, those that shared its weights](weights-a-paused-sharer-holds-up-a-fetch.md)
+- [A peer whose model's file was overwritten exited when it moved](weights-a-peer-with-an-overwritten-file-exits-when-it-moves.md)
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)

@@ -22,6 +22,9 @@ const INLINE: Duration = Duration::from_millis(2);
 /// Each sample that is drawn together with others holds its logits, half a megabyte for a real model.
 const MOST_SAMPLES: usize = 64;
 
+/// So that a disk which gives other bytes at each read keeps no core busy.
+const REFETCH_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
@@ -138,14 +141,14 @@ impl Compute {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
-        if let Some(fetch) = &mut self.fetch
-            && let Poll::Ready(fetched) = fetch.poll_unpin(cx)
-        {
-            self.fetch = None;
-            fetched?;
-            self.queue.push_back(Work::Load(self.span));
-        }
         loop {
+            if let Some(fetch) = &mut self.fetch
+                && let Poll::Ready(fetched) = fetch.poll_unpin(cx)
+            {
+                self.fetch = None;
+                fetched?;
+                self.queue.push_back(Work::Load(self.span));
+            }
             match &mut self.stage {
                 Stage::Idle if let Some(computed) = self.answers.pop_front() => {
                     return Poll::Ready(Ok(computed));
@@ -241,6 +244,12 @@ impl Compute {
         self.worked = if is_emulated { outcome.delay } else { outcome.took.max(outcome.delay) };
         self.stage = Stage::Idle;
         self.answers.extend(outcome.answers);
+        // Only a load reads weights. These were lost after the fetch had looked at them.
+        if let (Err(ModelError::Damaged { part, path }), Some(_)) = (&outcome.result, &self.fetcher) {
+            tracing::warn!("{} has lost {part}, which is fetched again", path.display());
+            self.fetch_after(REFETCH_AFTER);
+            return Ok(());
+        }
         if let Some(computed) = outcome.result? {
             self.stage = Stage::Held { computed, began: outcome.began, due: outcome.began + outcome.delay };
         }

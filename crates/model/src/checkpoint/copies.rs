@@ -2,20 +2,33 @@
 
 use super::{Checkpoint, Store};
 use crate::{ModelError, Part};
-use rayon::prelude::*;
 use std::path::Path;
 
+#[derive(Debug)]
+pub struct Copies {
+    pub store: Store,
+    /// Otherwise the store gets only what the user's files have lost.
+    are_wanted: bool,
+}
+
 impl Checkpoint {
-    /// Says where [`copy`](Self::copy) puts parts: where [`fetched`](Self::fetched) finds them, given the same `dir`.
-    pub fn keep_copies_in(&self, dir: &Path) {
+    /// Says where chunks go that its own files no longer have, and [copies](Self::copy) if it `keeps_copies`: where
+    /// [`fetched`](Self::fetched) finds them, given the same `dir`.
+    pub fn keep_chunks_in(&self, dir: &Path, keeps_copies: bool) {
         if !self.is_fetched() {
-            self.copies.get_or_init(|| Store::new(dir, self.hash));
+            self.copies
+                .get_or_init(|| Copies { store: Store::new(dir, self.hash), are_wanted: keeps_copies });
         }
     }
 
-    /// Whether it is read from the user's own files, and has a place for copies.
+    /// Whether it has a place for chunks that come from elsewhere.
+    pub fn takes_chunks(&self) -> bool {
+        self.store_or_copies().is_some()
+    }
+
+    /// Whether it is read from the user's own files, and is to have copies of what it holds.
     pub fn keeps_copies(&self) -> bool {
-        self.copies.get().is_some()
+        self.copies.get().is_some_and(|copies| copies.are_wanted)
     }
 
     /// Gives back the room that a failed copy has taken for the `new` parts, and reserves only the `old` ones.
@@ -30,11 +43,9 @@ impl Checkpoint {
 
     /// Copies and syncs `part`. After a failure, another call goes on from there.
     pub fn copy(&self, part: Part) -> Result<(), ModelError> {
-        let Some(store) = self.copies.get() else { return Ok(()) };
+        let Some(Copies { store, .. }) = self.copies.get() else { return Ok(()) };
         let unwritten = |source| ModelError::Write { path: store.path(part), source };
-        let chunks = self.manifest.chunks(part).into_par_iter();
-        let lacking: Vec<_> = chunks.filter(|&chunk| self.read_stored(store, chunk).is_none()).collect();
-        for chunk in lacking {
+        for chunk in self.unreadable(part, |chunk, bytes| self.read_from(store, chunk, bytes)) {
             let mut bytes = vec![0; self.chunk_bytes(chunk).expect("the manifest lists it")];
             self.read_into(chunk, &mut bytes)?;
             store.write(chunk, &bytes).map_err(unwritten)?;

@@ -24,6 +24,7 @@ mod part_lock;
 mod pre_tokenizers;
 mod quantisation;
 mod rate_limit;
+mod scan;
 mod spare;
 mod store;
 mod tiktoken;
@@ -41,7 +42,7 @@ pub(crate) use weights::PartWeights;
 
 use crate::{ModelError, ModelInfo, Part};
 use origin::Origin;
-use rayon::prelude::*;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -57,7 +58,7 @@ pub struct Checkpoint {
     /// Where fetched chunks are kept. A checkpoint that is all in the user's files needs none.
     store: Option<Store>,
     /// Where one that has no `store` keeps [copies](Self::copy), if anywhere.
-    copies: OnceLock<Store>,
+    copies: OnceLock<copies::Copies>,
     /// Its own files, if the user named them.
     origin: OnceLock<Origin>,
 }
@@ -109,7 +110,7 @@ impl Checkpoint {
         &self.manifest_bytes
     }
 
-    /// Whether it keeps chunks that come from elsewhere. A user's own files are never written to.
+    /// Whether all its chunks come from elsewhere. A user's own files are never written to.
     pub fn is_fetched(&self) -> bool {
         self.store.is_some()
     }
@@ -147,7 +148,16 @@ impl Checkpoint {
 
     /// The chunks of `part` that are missing from this machine, or damaged.
     pub fn lacking(&self, part: Part) -> Vec<Chunk> {
-        self.manifest.chunks(part).into_par_iter().filter(|&chunk| self.read_chunk(chunk).is_none()).collect()
+        self.unreadable(part, |chunk, bytes| self.read_from_disk(chunk, bytes))
+    }
+
+    /// The chunks of `part` for which `read` fails.
+    fn unreadable(&self, part: Part, read: impl Fn(Chunk, &mut [u8]) -> bool + Sync) -> Vec<Chunk> {
+        let Ok(failed) = scan::scan(&self.manifest.chunks(part), |chunk, buffer| {
+            let bytes = &mut buffer[..self.chunk_bytes(chunk).expect("the manifest lists it")];
+            Ok::<_, Infallible>((!read(chunk, bytes)).then_some(chunk))
+        });
+        failed.into_iter().flatten().collect()
     }
 
     /// Whether a fetch or a copy has left a file for `part`, whatever it holds.
@@ -167,18 +177,18 @@ impl Checkpoint {
         self.download(chunk, &mut bytes).map(|()| bytes)
     }
 
-    /// Keeps a chunk that came from elsewhere, if it is the right one and the checkpoint [keeps any](Self::is_fetched).
+    /// Keeps a chunk that came from elsewhere, if it is the right one and the checkpoint [takes any](Self::takes_chunks).
     pub fn write_chunk(&self, chunk: Chunk, bytes: &[u8]) -> Result<(), ModelError> {
         if !self.matches(chunk, bytes) {
             return Err(ModelError::WrongChunk { part: chunk.part });
         }
-        let Some(store) = &self.store else { return Ok(()) };
+        let Some(store) = self.store_or_copies() else { return Ok(()) };
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
     /// Makes a fetched part outlast a power cut.
     pub fn sync(&self, part: Part) -> Result<(), ModelError> {
-        let Some(store) = self.store.as_ref().filter(|_| self.has_begun(part)) else { return Ok(()) };
+        let Some(store) = self.store_or_copies().filter(|_| self.has_begun(part)) else { return Ok(()) };
         store.sync(part).map_err(|source| ModelError::Write { path: store.path(part), source })
     }
 
@@ -189,14 +199,16 @@ impl Checkpoint {
 
     fn read_stored(&self, store: &Store, chunk: Chunk) -> Option<Vec<u8>> {
         let mut bytes = vec![0; self.chunk_bytes(chunk)?];
-        (store.read(chunk, &mut bytes).is_ok() && self.matches(chunk, &bytes)).then_some(bytes)
+        self.read_from(store, chunk, &mut bytes).then_some(bytes)
+    }
+
+    fn read_from(&self, store: &Store, chunk: Chunk, bytes: &mut [u8]) -> bool {
+        store.read(chunk, bytes).is_ok() && self.matches(chunk, bytes)
     }
 
     fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
         self.read_from_own_files(chunk, bytes)
-            || self
-                .store_or_copies()
-                .is_some_and(|it| it.read(chunk, bytes).is_ok() && self.matches(chunk, bytes))
+            || self.store_or_copies().is_some_and(|it| self.read_from(it, chunk, bytes))
     }
 
     fn read_from_own_files(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
@@ -205,7 +217,7 @@ impl Checkpoint {
     }
 
     fn store_or_copies(&self) -> Option<&Store> {
-        self.store.as_ref().or(self.copies.get())
+        self.store.as_ref().or(self.copies.get().map(|copies| &copies.store))
     }
 
     fn download(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {

@@ -4,11 +4,11 @@ use super::files::{self, Extent, File};
 use super::location::Location;
 use super::manifest::{CHUNK_BYTES, Manifest};
 use super::origin::Origin;
+use super::scan::scan;
 use super::store::Store;
 use super::web::{PARALLEL_REQUESTS, Upload};
 use super::{Checkpoint, gguf, hugging_face};
 use crate::{Model, ModelError, ModelInfo, ModelSpec};
-use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -129,12 +129,11 @@ impl Outline {
 
 fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
     let bytes = extents.iter().map(Extent::length).sum::<u64>() as usize;
-    let hash = |offset: usize| {
-        let mut chunk = vec![0; (bytes - offset).min(CHUNK_BYTES)];
-        files::gather(extents, Upload::Opened, offset as u64, &mut chunk)?;
-        Ok(blake3::hash(&chunk).into())
-    };
-    (0..bytes).into_par_iter().step_by(CHUNK_BYTES).map(hash).collect()
+    scan(&Vec::from_iter((0..bytes).step_by(CHUNK_BYTES)), |offset, buffer| {
+        let chunk = &mut buffer[..(bytes - offset).min(CHUNK_BYTES)];
+        files::gather(extents, Upload::Opened, offset as u64, chunk)?;
+        Ok(blake3::hash(chunk).into())
+    })
 }
 
 /// Changes whenever these bytes may have. `None` if their server gives no way to tell.

@@ -6,7 +6,6 @@
 use super::{Checkpoint, Chunk, Origin, part_lock};
 use crate::Part;
 use positioned_io::ReadAt;
-use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -83,7 +82,8 @@ impl Checkpoint {
 
     /// Whether a later run would find all of `part` in the user's own files.
     pub fn has_original(&self, part: Part) -> bool {
-        self.manifest.chunks(part).into_par_iter().all(|chunk| self.read_original(chunk).is_some())
+        self.origin.get().is_some_and(|origin| origin.is_in_place(part))
+            && self.unreadable(part, |chunk, bytes| self.read_from_own_files(chunk, bytes)).is_empty()
     }
 
     fn read_original(&self, chunk: Chunk) -> Option<Vec<u8>> {

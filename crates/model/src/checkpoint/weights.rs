@@ -71,12 +71,18 @@ impl<'a> PartWeights<'a> {
         if !self.is_blank && self.failure.get().is_none() {
             let (first, others) =
                 bytes.split_at_mut(range.len().min(CHUNK_BYTES - range.start % CHUNK_BYTES));
+            let (whole, last) = others.split_at_mut(others.len() - others.len() % CHUNK_BYTES);
             let second = range.start + first.len();
-            let others = others.par_chunks_mut(CHUNK_BYTES).enumerate();
-            let pieces = others
-                .map(|(index, piece)| (second + index * CHUNK_BYTES, piece))
-                .chain([(range.start, first)]);
-            if let Err(error) = pieces.try_for_each(|(start, piece)| self.read_piece(start, piece)) {
+            let after_whole = second + whole.len();
+            // Only the ends need a buffer. They are read on this thread, or the allocator would keep one for each.
+            let (mut middle, whole) = (Ok(()), whole.par_chunks_mut(CHUNK_BYTES).enumerate());
+            let read = |(index, piece): (usize, _)| self.read_piece(second + index * CHUNK_BYTES, piece);
+            let ends = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| middle = whole.try_for_each(read));
+                self.read_piece(range.start, first)?;
+                if last.is_empty() { Ok(()) } else { self.read_piece(after_whole, last) }
+            });
+            if let Err(error) = ends.and(middle) {
                 let _ = self.failure.set(error);
                 bytes.fill(0);
             }

@@ -76,10 +76,10 @@ struct Pipeline {
 }
 
 impl Fetcher {
-    /// `None` for a model that this machine has all of, and keeps no copies of.
+    /// `None` for a model that this machine has all of, and no other place for.
     pub fn new(options: &NodeOptions, also_ask: Option<JoinAddress>) -> Option<Fetcher> {
         let checkpoint = options.model.checkpoint()?;
-        let mut options = (checkpoint.is_fetched() || checkpoint.keeps_copies()).then(|| options.clone())?;
+        let mut options = checkpoint.takes_chunks().then(|| options.clone())?;
         options.join.extend(also_ask);
         Some(Fetcher { node: options, making_room_for: None })
     }
@@ -89,10 +89,15 @@ impl Fetcher {
     pub async fn fetch_span(mut self, span: Span) -> Result<(), NetError> {
         self.making_room_for = Some(Arc::new(span.into()));
         let parts = self.checkpoint().parts_for(span.blocks());
-        if self.checkpoint().keeps_copies() {
-            return self.copy(span, parts).await;
-        }
+        // Even the user's own files may have been overwritten since the start.
         let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
+        if self.checkpoint().is_fetched() || fetched_bytes > 0 {
+            self.sync(parts.clone(), fetched_bytes).await?;
+        }
+        if self.checkpoint().keeps_copies() { self.copy(span, parts).await } else { Ok(()) }
+    }
+
+    async fn sync(&self, parts: Vec<Part>, fetched_bytes: u64) -> Result<(), NetError> {
         // Each part's sync finds only its own failed writes, so a failure does not end the round.
         let sync = |fetcher: Fetcher| {
             parts.into_iter().map(|part| fetcher.checkpoint().sync(part)).fold(Ok(()), Result::and)

@@ -1,6 +1,6 @@
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -283,6 +283,35 @@ async fn a_peer_computes_with_the_blocks_that_it_has_while_it_fetches_another() 
     assert!(matches!(answer_after(vec![Work::Load(both), batch]).await, Computed::Batch(_)));
     release.send(true).unwrap();
     assert!(matches!(answer_after(Vec::new()).await, Computed::Loaded(span) if span == both));
+}
+
+#[tokio::test]
+async fn weights_that_are_lost_between_their_fetch_and_their_load_are_fetched_again() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (copy, folder, losses) =
+        (empty_copy(&whole, disk.path()), disk.path().to_owned(), Arc::new(Once::new()));
+    let lose_the_first_block = move |mut stream| {
+        let (whole, folder, losses) = (whole.clone(), folder.clone(), losses.clone());
+        async move {
+            loop {
+                let ask = read(&mut stream, 16).await?;
+                if matches!(postcard::from_bytes(&ask), Ok(Ask::Chunk(chunk)) if chunk.part == Part::Block(1))
+                {
+                    let store = std::fs::read_dir(&folder)?.next().unwrap()?.path();
+                    losses.call_once(|| std::fs::write(store.join("block-0"), "").unwrap());
+                }
+                write(&mut stream, &framed(&true_answer(&whole, &ask))).await?;
+            }
+        }
+    };
+    let options = NodeOptions::new(copy.clone(), vec![fake_giver(lose_the_first_block).await]);
+    let (fetcher, timer, both) = (Fetcher::new(&options, None), Timer::start().unwrap(), Span::new(0, 2));
+    fetcher.clone().unwrap().fetch_span(Span::new(0, 1)).await.unwrap();
+    let mut compute = Compute::new(copy, fetcher, Cost::default(), None, timer.alarm());
+    compute.push(Work::Load(both));
+    let answer = timeout(Duration::from_secs(120), std::future::poll_fn(|cx| compute.poll(cx))).await;
+    assert!(matches!(answer.unwrap().unwrap(), Computed::Loaded(span) if span == both));
 }
 
 #[tokio::test]

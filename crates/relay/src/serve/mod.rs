@@ -153,8 +153,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
     options.last_span = last_span.as_ref().and_then(LastSpan::load);
     memory.pin(&swarm, &options.node)?;
-    if let Some(checkpoint) = options.node.model.checkpoint().filter(|_| args.data.is_some()) {
-        checkpoint.keep_copies_in(&swarm.weights_dir());
+    if let Some(checkpoint) = options.node.model.checkpoint() {
+        checkpoint.keep_chunks_in(&swarm.weights_dir(), args.data.is_some());
     }
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
