@@ -1,6 +1,6 @@
 //! No command uses a key that its user has replaced, since whoever she shut out still has it.
 
-use std::fs;
+use std::{fs, thread};
 
 use crate::harness::{Machine, Node};
 
@@ -32,7 +32,7 @@ fn every_command_refuses_the_old_key_however_it_was_replaced() {
         &["key new.key", "--invite --data own --swarm-key new.key", "rm own"],
         &["rm own", "--invite --data own --model seeded:2", "rm own"],
     ];
-    for steps in ways {
+    let story = |steps: &[&str]| {
         let (ada, eve) = (Machine::new(), Machine::new());
         let (peer, old) = with_eve(&ada, &eve, "--data own");
         fs::copy(ada.path("own/swarm.key"), ada.path("copy.key")).unwrap();
@@ -56,7 +56,8 @@ fn every_command_refuses_the_old_key_however_it_was_replaced() {
         }
         ada.run("up --model seeded:2 --http 127.0.0.1:0 --swarm-key copy.key").expect_error(2, REFUSAL);
         assert!(is_served(&eve, &old));
-    }
+    };
+    thread::scope(|scope| ways.into_iter().for_each(|steps| drop(scope.spawn(move || story(steps)))));
 }
 
 #[test]
@@ -111,14 +112,16 @@ fn one_who_has_deleted_her_key_by_mistake_goes_back_as_the_refusal_says() {
 #[test]
 fn a_command_with_no_key_does_not_fall_back_on_the_peers_of_a_private_swarm() {
     let (ada, eve) = (Machine::new(), Machine::new());
-    let (founder, old) = ada.invite(&format!("{HERE} --span 0 --data own"));
-    let member = eve.serve(&format!("{HERE} {old} --data own"));
+    let (mut founder, old) = ada.invite(&format!("{HERE} --span 0 --data own"));
+    let mut member = eve.serve(&format!("{HERE} {old} --data own"));
+    founder.process.until_event("complete");
+    member.process.until_event("complete");
     let (hers, socket) = (founder.address.clone(), member.socket());
     assert!(is_served(&ada, &format!("{hers} --swarm-key own/swarm.key")));
     drop((founder, member));
 
     fs::remove_file(eve.path("own/swarm.json")).unwrap();
     let mut public = eve.serve(&format!("--model seeded:2 --listen {socket} --data own"));
-    public.process.until_event("serving");
+    public.process.until_event("complete");
     assert!(!is_served(&ada, &hers));
 }
