@@ -42,7 +42,9 @@ pub fn use_for_small_blocks() {
 pub(super) fn small_block(layout: Layout) -> Option<NonNull<u8>> {
     let heap = SMALL_HEAP.load(Acquire);
     let skip = || TO_SKIP.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok();
-    if heap.is_null() || layout.size() > LARGEST_SMALL || skip() {
+    // Each thread gets pages of its own for each size, and here all of such a page takes memory: half a megabyte a core.
+    let is_computing = || rayon::current_thread_index().is_some();
+    if heap.is_null() || layout.size() > LARGEST_SMALL || is_computing() || skip() {
         return None;
     }
     // SAFETY: the heap is never deleted, and in mimalloc 3.3 any thread may allocate from one.
