@@ -2,6 +2,7 @@
 
 import copy
 import json
+import shutil
 import subprocess
 import sys
 import time
@@ -229,6 +230,8 @@ def as_of_the_last_release(data):
     pin = json.loads((data / "swarm.json").read_text())
     del pin["is_own_key"]
     (data / "swarm.json").write_text(json.dumps(pin))
+    for records in list(data.parent.rglob("relay/keys")):
+        shutil.rmtree(records)
 
 
 def a_member_who_once_founded_a_swarm_is_still_a_member_after_an_upgrade(world):
