@@ -4,7 +4,7 @@
 
 **Found by** an independent test of the GPU paths.
 
-**How it showed.** The exit code was 139.
+**How it showed.** The exit code was 139, and a debugger showed both threads. On a busy machine with Mesa on LLVM 15 it did not show in 80 runs, so the test adds an exit handler that always crashes.
 
 **Cause.** `exit` runs the driver's handlers, which take it apart, while other threads still free GPU memory or compute. No command waits for those threads, since a long batch must not hold up its end.
 

@@ -45,16 +45,25 @@ fn vulkan_is_never_automatic_and_refuses_a_driver_that_only_imitates_a_gpu() {
 #[test]
 fn a_reference_run_ends_with_its_own_exit_code_even_while_sessions_are_on_the_gpu() {
     let machine = Machine::with(&models::llama_in_one_format());
+    // A driver's exit handler crashes only in a race, and only some drivers' do. This one always does.
+    let (source, library) = (machine.dir.path().join("crash.c"), machine.dir.path().join("crash.so"));
+    fs::write(&source, "__attribute__((destructor)) static void crash(void) { __builtin_trap(); }").unwrap();
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = machine.relay("reference --device vulkan --threads 2");
+    command.env("LD_PRELOAD", library);
+    assert_eq!(Process::start(&mut command).fed(ONE_TOKEN).expect_exit(0).len(), 1);
+
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    // So the first answer cannot be written, while the others are being computed.
+    drop(child.stdout.take());
     let long = r#"{"prompt":[1],"max_tokens":100}"#;
-    // The crash is a race, which the driver's exit handlers lose in most runs.
-    for _ in 0..3 {
-        assert_eq!(machine.reference("--device vulkan", ONE_TOKEN).expect_exit(0).len(), 1);
-        let mut command = machine.relay("reference --device vulkan --threads 2");
-        let mut child =
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        // So the first answer cannot be written, while the others are being computed.
-        drop(child.stdout.take());
-        writeln!(child.stdin.take().unwrap(), "{ONE_TOKEN}\n{long}\n{long}").unwrap();
-        assert_eq!(child.wait().unwrap().code(), Some(1));
-    }
+    writeln!(child.stdin.take().unwrap(), "{ONE_TOKEN}\n{long}\n{long}").unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(1));
 }
