@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 604
+## Fixed: 612
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -206,8 +206,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A hop that only a few others held whole had no tap](copies-no-tap-where-three-hold-a-hop.md)
 - [The copy of half a hop was closed when the other half found no holder](copies-one-half-goes-with-the-other.md)
 - [Peers that had slowed down won the draw for copies](copies-slowed-peers-win-the-draw.md)
+- [Typed text was lost when its tab was closed](dashboard-a-closed-tab-loses-typed-text.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
 - [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
+- [A default ran into the digits that were being typed](dashboard-a-default-runs-into-typed-digits.md)
 - [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
 - [A question that was asked before unlocking landed in the address bar](dashboard-a-question-in-the-address-bar.md)
 - [The dashboard recorded a reload as a failure](dashboard-a-reload-is-called-a-failure.md)
@@ -219,6 +221,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
@@ -288,6 +291,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)
@@ -327,6 +331,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
 - [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
 - [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
+- [An old invitation sent a founder's prompt to the member whom she had shut out](invite-an-old-invitation-sends-a-prompt-to-the-shut-out.md)
 - [An old invitation in `RELAY_JOIN` undid a new key](invite-an-old-invitation-undoes-a-new-key.md)
 - [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
@@ -397,6 +402,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M9. gpt-oss refused an agent's conversation from its 669th call on](m9-template-out-of-fuel.md)
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
+- [A peer's memory grew with its cores, beyond `--memory`](memory-a-peer-s-memory-grows-with-its-cores.md)
 - [A founder asked the Hub once for each MiB, and exited at its limit](model-a-resolve-for-each-chunk.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
 - [A call in GLM-4.7's format was not returned as a call](model-calls-not-learnt.md)
@@ -603,6 +609,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
 - [One home's 256 IPv6 networks counted as 256 machines](strangers-one-home-s-ipv6-networks.md)
 - [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
+- [A test read the gateway's count of hang-ups too soon](tests-a-hang-up-is-read-before-it-is-counted.md)
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A test of verifying failed when its session escaped the liar](tests-a-session-escaped-its-liar.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
@@ -662,6 +669,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
 - [A holder with `--model FILE` kept no weights in its `--data`](weights-a-holder-keeps-none-of-its-file.md)
 - [A paused peer held up, for ever, those that shared its weights](weights-a-paused-sharer-holds-up-a-fetch.md)
+- [A peer whose model's file was overwritten exited when it moved](weights-a-peer-with-an-overwritten-file-exits-when-it-moves.md)
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
