@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 62
+## Open: 61
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -59,7 +59,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
-- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
@@ -67,7 +66,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 604
+## Fixed: 606
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -617,6 +616,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
 - [On a busy machine, a replay beside steps went at a tenth of the link's speed](uplink-late-timers-throttle-a-replay.md)
 - [A client forgets the known answers, and so cannot tell a faulty newcomer from the honest holder](verifying-a-client-forgets-the-known-answers.md)
+- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
+- [A peer that one session has convicted serves the client's others](verifying-a-convicted-peer-serves-other-sessions.md)
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)

@@ -17,7 +17,7 @@ time-out.
 `a_session_that_is_left_with_a_liar_stalls_and_goes_on_when_another_holder_comes`, in `crates/protocol/tests/strangers/holdups.rs`.
 
 `an_ordinary_session_says_so_when_its_tokens_prove_wrong`, in the lab's `liars.rs`, had demanded the end after 8 s. That half is now
-`with_nobody_to_decide_it_stalls_without_a_further_token_until_somebody_comes`. That was reviewed independently. It has the same faults, and the half that stays is unchanged.
+a test of a stall, and since [answers that are contradicted end](../contradictions.md), `with_nobody_to_decide_it_soon_says_so_too_without_a_further_token`. The first change was reviewed independently. It has the same faults, and the half that stays is unchanged.
 The new half also forbids any further token. The error at the stall time-out, which it no longer waits for, is tested in `holdups.rs`.
 
 **Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) never brought `Disproved` or `Contradiction` on right

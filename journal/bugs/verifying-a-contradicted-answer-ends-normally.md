@@ -1,15 +1,17 @@
 # An answer that a new holder has contradicted ends normally
 
-**Status:** open (answers)
+**Status:** fixed
 
 **Found by** an independent test of the mended verifier, on real processes.
 
-**How it showed.** A faulty sole holder paused, and an honest successor contradicted its tokens. The answer went back to the faulty holder, and ended normally with wrong tokens. It used to end with an error.
+**How it showed.** A faulty sole holder paused, and an honest successor contradicted its tokens. The answer went back to the faulty holder, and ended normally with wrong tokens: with one chain, with two, and in a private swarm.
+An honest recruit was overruled likewise. Where the answer did not go back, it waited under `capacity` for good, as in the fuzzer's seed 7710166 with `--drafts --liars --where-possible`.
 
-**Cause.** Since [an heir gives its hop back](verifying-a-faulty-heir-keeps-its-hop.md), the first holder is believed. A client cannot tell which of the two is faulty.
+**Cause.** A chain that reproduced the tokens counted as proof, even if it went through the peer that had made them. And two holders' different answers to the test passed for a sign of several liars, which put every verdict off.
 
-**Tried.** 994506a7 takes that rule out, but left two lines of it in `enlist`, did not compile, and was reverted.
+**Fix.** `client/verify/contradiction.rs`: a hop that another holder has contradicted is out, until a chain without it has reproduced the tokens or the other is shown to be wrong. See [the design](../contradictions.md).
 
-**Test.** `no_answer_ends_normally_after_a_contradiction_that_nothing_has_settled` in `crates/protocol/tests/strangers/successors.rs`, expected to fail.
+**Test.** `an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder` and `no_answer_that_has_been_contradicted_waits_for_good` in `crates/lab/tests/simulation/faulty_holders.rs`, and
+the tests from `a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it` on in `crates/protocol/tests/strangers/successors.rs`.
 
-**Known issue.** A faulty sole holder's wrong tokens can end normally although an honest holder has contradicted them. The answer names those blocks as unverified. `--verify` prevents it.
+**Cost.** A newcomer that computes wrongly ends a right answer, unless the test convicts it.

@@ -8,8 +8,8 @@
 
 **Cause.** Contradicting the tokens was no reason for a sole holder to give way. Nor did it count as a party to those disputes, since it is in both chains.
 
-**Fix.** A successor that no token rests on is a party, and gives way: first to the holder of the last token, and else to another that has been in no dispute. Until then the notice says that a holder is lacking.
+**Fix.** The answer ends within seconds, unless the heir is convicted. At first the heir gave way, which [ended wrong answers normally](verifying-a-contradicted-answer-ends-normally.md).
 
-**Test.** `an_heir_that_contradicts_the_answer_gives_its_hop_back` in `crates/protocol/tests/strangers/successors.rs`.
+**Test.** `an_heir_that_contradicts_the_answer_ends_it_soon` in `crates/protocol/tests/strangers/successors.rs`.
 
-**Cost.** One honest successor no longer disproves the tokens of a liar that has gone. As in an ordinary session, that takes a second, and the answer waits meanwhile.
+**Cost.** The answer is lost, although its tokens were right.

@@ -143,9 +143,9 @@ impl From<GenerateError> for ApiError {
             GenerateError::Busy { retry_after, .. } | GenerateError::Overwhelmed { retry_after } => {
                 ApiError { retry_after: Some(retry_after), ..ApiError::unavailable("busy", error) }
             }
-            GenerateError::NoHolder { .. } | GenerateError::NoWitness { .. } => {
-                ApiError::unavailable("no_holder", error)
-            }
+            GenerateError::NoHolder { .. }
+            | GenerateError::NoWitness { .. }
+            | GenerateError::Faulty { .. } => ApiError::unavailable("no_holder", error),
             GenerateError::Unreachable => ApiError::unavailable("unreachable", error),
             _ => ApiError::new(StatusCode::BAD_GATEWAY, "failed", error),
         }

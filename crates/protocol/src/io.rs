@@ -397,6 +397,14 @@ pub enum GenerateError {
         /// Which.
         blocks: Span,
     },
+    /// All holders of some blocks have failed the known-answer test.
+    #[error(
+        "every holder of blocks {blocks} computes wrongly; restart it, or host them with `relay serve --blocks {blocks} --join …`"
+    )]
+    Faulty {
+        /// Which.
+        blocks: Span,
+    },
     /// Nobody answers.
     #[error("no node of the swarm answers; check the address given to --join, and the network")]
     Unreachable,
@@ -412,11 +420,20 @@ pub enum GenerateError {
         /// One span for each such holder, in order.
         blocks: Vec<Span>,
     },
-    /// In an ordinary session, what was delivered has been outvoted.
+    /// Tokens that no witness confirmed have been outvoted, or came from a peer that has failed the known-answer test.
     #[error(
         "a peer computed wrongly, so the tokens delivered so far are not to be trusted; ask again, verified"
     )]
     Disproved,
+    /// Such tokens could not be reproduced, and no holder was left to decide.
+    #[error(
+        "blocks {blocks} gave other results when computed again, so the tokens delivered so far are not to be trusted; \
+         ask again, verified"
+    )]
+    Contradicted {
+        /// Those that may be at fault.
+        blocks: Span,
+    },
     /// Two peers computed different outputs from the same inputs, and no third could decide.
     #[error("peers disagree on the input of block {boundary}, so delivered tokens may be wrong; ask again")]
     Contradiction {
@@ -435,6 +452,7 @@ impl GenerateError {
                 | Self::Overwhelmed { .. }
                 | Self::NoHolder { .. }
                 | Self::NoWitness { .. }
+                | Self::Faulty { .. }
                 | Self::Unreachable
         )
     }

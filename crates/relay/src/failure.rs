@@ -28,7 +28,9 @@ impl Code {
             return Some(match error {
                 GenerateError::Input(_) | GenerateError::TooLarge { .. } => Code::BadInput,
                 GenerateError::Busy { .. } | GenerateError::Overwhelmed { .. } => Code::Busy,
-                GenerateError::NoHolder { .. } | GenerateError::NoWitness { .. } => Code::NoHolder,
+                GenerateError::NoHolder { .. }
+                | GenerateError::NoWitness { .. }
+                | GenerateError::Faulty { .. } => Code::NoHolder,
                 GenerateError::Unreachable => Code::Unreachable,
                 _ => Code::Failed,
             });

@@ -244,13 +244,12 @@ fn an_ordinary_session_says_so_when_its_tokens_prove_wrong() {
 
 /// The one holder that is left may be the liar, for all that the client knows.
 #[test]
-fn with_nobody_to_decide_it_stalls_without_a_further_token_until_somebody_comes() {
+fn with_nobody_to_decide_it_soon_says_so_too_without_a_further_token() {
     let mut story = misled(&THREE_OF_EACH[1..]);
     story.simulation.run_for(1.0);
     let delivered = story.session().tokens.len();
-    story.simulation.run_for(30.0);
-    assert_eq!(story.session().notices.last().unwrap().reason(), Some(Reason::Capacity));
-    story.add_peer([0, 4]);
+    story.simulation.run_for(9.0);
+    assert_eq!(story.session().end, End::Failed);
     assert!(delivered <= 61 && ends_disproved(story).tokens.len() == delivered);
 }
 

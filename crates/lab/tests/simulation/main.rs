@@ -9,6 +9,7 @@ mod cuts;
 mod delays;
 mod detours;
 mod drafts;
+mod faulty_holders;
 mod hostile;
 mod known_issues;
 mod liars;

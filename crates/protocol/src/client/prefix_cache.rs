@@ -151,6 +151,12 @@ impl PrefixCache {
         Prefix { replicas, lineage: session.lineage }
     }
 
+    /// Forgets each session that a peer has had a part in. Its faults are in the KV caches of all hops after it too.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.sessions.retain(|session| session.replicas.iter().all(|(_, it)| it.advert.contact.id != peer));
+        self.tokens = self.sessions.iter().map(|session| session.tokens.len()).sum();
+    }
+
     pub fn footprint(&self) -> Footprint {
         let replicas = || self.sessions.iter().flat_map(|session| &session.replicas);
         let saved = replicas().flat_map(|(_, it)| &it.inputs).map(ActivationLog::footprint).sum();

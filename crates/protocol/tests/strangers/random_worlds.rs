@@ -150,6 +150,7 @@ struct Run<'a> {
     gossip_at: Time,
     route: Vec<NodeId>,
     tokens: Vec<u32>,
+    has_liar_replayed: bool,
 }
 
 impl Run<'_> {
@@ -169,10 +170,12 @@ impl Run<'_> {
             held: BTreeMap::new(),
             route: Vec::new(),
             tokens: Vec::new(),
+            has_liar_replayed: false,
         }
     }
 
-    /// Follows a session to its end. False if the liar has changed a result as a hop of an ordinary session's route, which it can.
+    /// Follows a session to its end. False if the liar has changed a result as a hop of an ordinary session's route, which it can, or has
+    /// spoken against its tokens with nobody to decide.
     fn follow(&mut self, request: Request) -> Result<bool, String> {
         let (mut right, mut since) = (right_results(&request), self.swarm.now);
         self.route.clear();
@@ -191,12 +194,18 @@ impl Run<'_> {
                 }
                 Seen::Event(SessionEvent::Route(hops)) => {
                     self.route = hops.into_iter().map(|hop| hop.0).collect();
+                    self.has_liar_replayed |= !self.tokens.is_empty() && self.route.contains(&LIAR);
                     self.have_accidents();
                 }
                 Seen::Event(SessionEvent::Failed(
                     GenerateError::Busy { .. } | GenerateError::NoWitness { .. },
                 )) if self.route.is_empty() && self.swarm.now - since < Duration::from_secs(10) => {
                     return Err("it was refused at once".into());
+                }
+                Seen::Event(SessionEvent::Failed(GenerateError::Contradicted { blocks }))
+                    if self.is_word_against_word(blocks) =>
+                {
+                    return Ok(false);
                 }
                 Seen::Event(SessionEvent::Failed(error)) => return Err(format!("it failed with {error:?}")),
                 Seen::Event(SessionEvent::Liar(peer)) if peer != LIAR => {
@@ -222,6 +231,16 @@ impl Run<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Whether the liar has taken over some of these `blocks` of an ordinary session from their only honest holder. A client cannot
+    /// tell that from an honest holder's taking over from a liar.
+    fn is_word_against_word(&self, blocks: Span) -> bool {
+        let live = self.world.peers.iter().filter(|it| !self.dead.contains(&it.0));
+        let holders = |block| Vec::from_iter(live.clone().filter(|it| it.1.contains(block)).map(|it| it.0));
+        !self.world.verified
+            && self.has_liar_replayed
+            && blocks.blocks().map(holders).any(|peers| peers.len() == 2 && peers.contains(&LIAR))
     }
 
     fn gossip(&mut self) {

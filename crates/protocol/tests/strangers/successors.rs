@@ -99,8 +99,15 @@ fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains()
     assert!(answer.is_right, "{:?}", answer.results.last());
 }
 
+/// To the client this is no different from an honest holder's contradicting a faulty one.
+#[track_caller]
+fn is_contradicted(answer: &Answer) {
+    let error = GenerateError::Contradicted { blocks: BACK };
+    assert_eq!(answer.results.last(), Some(&SessionEvent::Failed(error)));
+}
+
 #[test]
-fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_is_done_without() {
+fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it() {
     let answer = visited(1664, |swarm, _, it| match &it.message {
         Message::Status(status) if it.from == FIRST => {
             let mut status = status.clone();
@@ -110,23 +117,23 @@ fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_is_done_
         }
         _ => true,
     });
-    assert!(answer.is_right, "{:?}", answer.results.last());
+    is_contradicted(&answer);
 }
 
 #[test]
-fn an_heir_that_contradicts_the_answer_gives_its_hop_back() {
+fn an_heir_that_contradicts_the_answer_ends_it_soon() {
     for pause in [3, 15].map(Duration::from_secs) {
         let answer = visited(4096, |_, since, it| {
-            assert!(since < pause + Duration::from_secs(15), "the heir has kept its hop");
+            assert!(since < Duration::from_secs(10), "the heir has kept its hop");
             since > pause || ![it.from, it.to].contains(&FIRST)
         });
-        assert!(answer.is_right, "{:?}", answer.results.last());
+        is_contradicted(&answer);
         assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the heir had no chance");
     }
 }
 
 #[test]
-fn an_answer_that_has_turned_to_a_faulty_holder_for_room_goes_on_as_before_when_that_leaves() {
+fn an_answer_that_has_turned_to_a_faulty_holder_for_room_does_not_end_normally_when_that_leaves() {
     let (mut kept, mut has_left) = (None, false);
     let answer = visited(4096, |swarm, since, it| match &it.message {
         _ if since > Duration::from_secs(12) => {
@@ -145,13 +152,11 @@ fn an_answer_that_has_turned_to_a_faulty_holder_for_room_goes_on_as_before_when_
         }
         _ => true,
     });
-    assert!(answer.is_right, "{:?}", answer.results.last());
+    is_contradicted(&answer);
     assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the faulty holder had no chance");
 }
 
-// Known issue: journal/bugs/verifying-a-contradicted-answer-ends-normally.md
 #[test]
-#[should_panic(expected = "it has ended normally")]
 fn no_answer_ends_normally_after_a_contradiction_that_nothing_has_settled() {
     let answer = visited(4096, |_, since, it| since.as_secs() >= 3 || ![it.from, it.to].contains(&FIRST));
     assert!(matches!(answer.results.last(), Some(SessionEvent::Failed(_))), "it has ended normally");

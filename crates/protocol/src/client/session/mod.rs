@@ -196,6 +196,9 @@ impl Session {
         }
         self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
         if is_last {
+            if let Some(error) = self.verifier.objection(shared) {
+                return self.fail(now, shared, error);
+            }
             self.close(now, shared, self.stream.length());
             return self.tell(now, shared, SessionEvent::Done(self.digest));
         }

@@ -21,7 +21,7 @@ use super::budget::Budget;
 use super::coverage::Coverage;
 use super::news_limit::NewsLimit;
 use super::prefix_cache::PrefixCache;
-use super::verify::Census;
+use super::verify::{Census, Reputation};
 use crate::feed::OVERDUE_STEPS;
 use crate::health::{CostModel, EventLoopLag, FailureDetector, SlowStart, herd_size};
 use crate::limits::{ORIENTATION, PROBE_PERIOD, RENEWAL_PERIOD, REPLY_SLACK, UNKNOWN_ROUND_TRIP};
@@ -52,6 +52,7 @@ pub(super) struct Shared {
     pub detector: FailureDetector,
     pub coverage: Coverage,
     pub census: Census,
+    pub reputation: Reputation,
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
     pub answer_lengths: AnswerLengths,
@@ -94,6 +95,7 @@ impl Shared {
             detector: FailureDetector::new(),
             coverage: Coverage::default(),
             census: Census::default(),
+            reputation: Reputation::default(),
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::new(config.position_bytes),
             answer_lengths: AnswerLengths::default(),

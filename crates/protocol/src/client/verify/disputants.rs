@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use crate::{NodeId, Span, Time};
 
 /// One of them is honest, so they are forgotten in the end. That is long after the advert of a holder that has gone silent has expired.
-const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
+pub(super) const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 /// Beyond this many, the one whose dispute is the oldest is forgotten.
-const MOST_DISPUTANTS: usize = 4096;
+pub(super) const MOST_DISPUTANTS: usize = 4096;
 
 /// For each, when it was last in a dispute, and the blocks that it held alone before the first.
 #[derive(Default)]

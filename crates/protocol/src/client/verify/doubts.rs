@@ -65,6 +65,11 @@ impl Doubts {
         self.in_every_dispute.as_ref().is_some_and(|peers| peers.iter().copied().all(was_unchecked))
     }
 
+    /// The peers that could each have brought them all about.
+    pub fn suspects(&self) -> &[NodeId] {
+        self.in_every_dispute.as_deref().unwrap_or_default()
+    }
+
     pub fn bar(&mut self, now: Time, peers: &[NodeId]) {
         self.make_room(peers.len());
         peers.iter().for_each(|&peer| self.peers.entry(peer).or_default().barred_since = Some(now));

@@ -12,7 +12,6 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
-use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::random::Mechanism;
 use crate::{Advert, Message, NodeId, Span, Time};
@@ -98,9 +97,20 @@ impl KnownAnswers {
         are_known && self.takers.get(&peer).is_some_and(|taker| taker.has_answered)
     }
 
-    /// Whether holders of some block give different answers, with no two alike. Some of them compute wrongly just now.
-    pub fn is_split(&self) -> bool {
-        self.blocks.iter().any(|answer| matches!(answer, Answer::Open(said) if said.len() > 1))
+    pub fn known(&self) -> FxHashMap<u16, u64> {
+        let known = |(block, answer): (u16, &Answer)| match *answer {
+            Answer::Known(hash) => Some((block, hash)),
+            Answer::Open(_) => None,
+        };
+        (0..).zip(&self.blocks).filter_map(known).collect()
+    }
+
+    /// The blocks whose holders give different answers, with no two alike, and how many. Some of them compute wrongly just now.
+    pub fn splits(&self) -> impl Iterator<Item = (u16, usize)> {
+        (0..).zip(&self.blocks).filter_map(|(block, answer)| match answer {
+            Answer::Open(said) if said.len() > 1 => Some((block, said.len())),
+            _ => None,
+        })
     }
 
     /// Takes a peer's answers, for the blocks from `first` on.
@@ -126,24 +136,24 @@ impl KnownAnswers {
         }
     }
 
-    /// Asks the peers of `replicas` that have not answered, and a further holder of each block that is still open. Says when
+    /// Asks those of the `peers` that have not answered, and a further holder of each block that is still open. Says when
     /// to be called again.
     pub fn ask<'a>(
         &mut self,
         now: Time,
         shared: &mut Shared,
-        replicas: impl Iterator<Item = &'a Replica>,
+        peers: impl Iterator<Item = &'a Advert>,
     ) -> Time {
         if self.takers.len() > MOST_TAKERS {
             self.repeat(now);
         }
         let patience = KNOWN_ANSWER_PATIENCE;
-        for replica in replicas.filter(|replica| replica.is_granted()) {
-            let taker = self.takers.get(&replica.peer());
+        for advert in peers {
+            let taker = self.takers.get(&advert.contact.id);
             if taker.is_none_or(|it| !it.has_answered && now - it.asked >= 2 * patience)
-                && !shared.detector.is_suspect(replica.peer())
+                && !shared.detector.is_suspect(advert.contact.id)
             {
-                self.hand_out(now, shared, &replica.advert);
+                self.hand_out(now, shared, advert);
             }
         }
         if now >= self.next_look {
@@ -160,7 +170,7 @@ impl KnownAnswers {
                     if let Some(advert) = unasked.choose(shared.random.of(Mechanism::Exams)).cloned() {
                         self.hand_out(now, shared, &advert);
                     } else if opinions > 1
-                        && let Some(&agreed) = shared.census.agreed_answers.get(&block)
+                        && let Some(&agreed) = shared.reputation.agreed_answers.get(&block)
                     {
                         self.failed.extend(self.blocks[usize::from(block)].settle(agreed));
                     }

@@ -2,9 +2,6 @@
 //!
 //! A *recruit* is a new pipeline that computes everything again from the tokens. No token waits for it. Once it has caught up, it becomes
 //! the second side. Those blocks stay named as unverified, since nobody has vouched for the tokens in between.
-//!
-//! A session that never had a witness recruits only for room. One newcomer's word against its tokens does not stop it, as it would
-//! not if there were room. That of a second does.
 
 use std::time::Duration;
 
@@ -34,7 +31,6 @@ pub(super) struct Recruiting {
     pub recruit: Option<Recruit>,
     /// The sole holders that it had before the last recruit became a side.
     pub before: SoleHolders,
-    pub has_lost_a_witness: bool,
     tries: u32,
     next_look: Time,
 }
@@ -104,15 +100,7 @@ impl Verifier {
         let is_cramped = self.quorum > 1
             && now - progress.waiting_since >= NOTICE_AFTER
             && self.sides.iter().any(|side| side.pipeline.lacks_room());
-        let may_overrule = !state.has_lost_a_witness && self.dissenters.is_empty();
-        if let Some(mut recruit) = state.recruit.take_if(|it| may_overrule && it.dissents(now)) {
-            let route = recruit.side.pipeline.route().iter();
-            let newcomers =
-                route.filter(|hop| self.sole.iter().any(|it| it.0 != hop.peer && it.1.overlaps(hop.span)));
-            self.dissenters.extend(newcomers.map(|hop| hop.peer));
-            recruit.side.pipeline.close(now, shared, |_| false);
-            state.next_look = now;
-        } else if let Some(recruit) = state.recruit.take_if(|it| {
+        if let Some(recruit) = state.recruit.take_if(|it| {
             is_cramped && it.side.pipeline.dispute.is_none() || it.dissents(now) || it.has_caught_up(progress)
         }) {
             state.before = self.sole.clone();
@@ -198,13 +186,11 @@ impl Verifier {
 
     /// Makes a recruit the second side, unless its partner has meanwhile used one of its peers.
     fn enlist(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, recruit: Recruit) {
-        let has_caught_up = recruit.has_caught_up(progress);
         let Recruit { mut side, sole, partner, .. } = recruit;
         let barred = self.barred_beside(partner);
         if side.checked_peers(&sole).any(|peer| barred.contains(&peer)) {
             return drop(side.pipeline.close(now, shared, |_| false));
         }
-        self.last_unchecked.retain(|&(peer, span)| !has_caught_up || sole.trusts(peer, span));
         // Nobody has checked its outputs so far, and later pipelines would be held to them.
         side.pipeline.fall_in_with(now, shared, progress, &self.sides[partner].pipeline);
         let checked = self.sole.iter().filter(|&(peer, span)| !sole.trusts(peer, span));
@@ -232,7 +218,6 @@ impl Verifier {
             .chain(hops)
             .chain(sole)
             .chain(self.liars.keys().copied())
-            .chain(self.dissenters.iter().copied())
             .collect()
     }
 }

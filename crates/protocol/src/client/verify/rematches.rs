@@ -26,7 +26,7 @@ impl Rematches {
         test: &mut KnownAnswers,
         have_passed: impl Fn(&KnownAnswers) -> bool,
     ) -> bool {
-        self.is_fault_seen |= test.is_split();
+        self.is_fault_seen |= test.splits().next().is_some();
         if self.is_fault_seen {
             if have_passed(test) {
                 return true;

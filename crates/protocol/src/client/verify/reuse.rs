@@ -48,7 +48,8 @@ impl Verifier {
         retain: impl Fn(&Replica) -> bool,
     ) -> Vec<(usize, Retained)> {
         self.dismiss_recruit(now, shared);
-        let is_sound = self.is_worth_continuing();
+        self.report_objections(now, shared);
+        let is_sound = self.is_worth_continuing() && self.objection(shared).is_none();
         let mut retained = Vec::new();
         for (index, pipeline) in self.pipelines().enumerate() {
             let own = pipeline.close(now, shared, |replica| is_sound && retain(replica));

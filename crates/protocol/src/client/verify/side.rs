@@ -22,11 +22,13 @@ pub(super) struct Side {
     pub is_on_trial: bool,
     /// The last peers that have served each block, newest last.
     pub servers: Vec<(NodeId, Span)>,
+    /// The hops that have come into its route since the last token, with the others of each such route.
+    pub new_hops: Vec<(NodeId, Span)>,
 }
 
 impl Side {
     pub fn new(pipeline: Pipeline, is_on_trial: bool) -> Side {
-        Side { pipeline, peers: FxHashSet::default(), is_on_trial, servers: Vec::new() }
+        Side { pipeline, peers: FxHashSet::default(), is_on_trial, servers: Vec::new(), new_hops: Vec::new() }
     }
 
     /// The outputs that it would have the user given next.
@@ -91,12 +93,21 @@ impl Side {
         peers
     }
 
+    pub fn note_hops(&mut self) {
+        for hop in self.pipeline.route().iter().map(|hop| (hop.peer, hop.span)) {
+            if !self.new_hops.contains(&hop) {
+                self.new_hops.push(hop);
+            }
+        }
+    }
+
     /// Adds its new route to the `servers`, which keep two for each of the model's `blocks` at most.
     pub fn note_route(&mut self, blocks: u16) {
         let route = self.pipeline.route().iter().map(|hop| (hop.peer, hop.span));
         let route = Vec::from_iter(route);
         self.servers.retain(|hop| !route.contains(hop));
         self.servers.extend(route);
+        self.note_hops();
         self.servers.drain(..self.servers.len().saturating_sub(usize::from(blocks) * 2));
     }
 }

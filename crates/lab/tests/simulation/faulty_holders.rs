@@ -1,0 +1,114 @@
+//! Answers that begin on a block's only holder, which computes wrongly, and what their client does once it knows better.
+
+use relay_lab::fuzz::{Options, trial};
+use relay_lab::history::{End, Ms, Session};
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_lab::world::Node;
+use relay_protocol::{Request, Strategy, Verify};
+
+use crate::story::Story;
+
+const BACK: [u16; 2] = [4, 8];
+/// A private swarm, and a public one with one chain and with two.
+const SWARMS: [(Verify, &[[u16; 2]]); 3] = [
+    (Verify::Off, &[[0, 4], BACK]),
+    (Verify::WherePossible, &[[0, 4], BACK]),
+    (Verify::WherePossible, &[[0, 4], [0, 4], BACK]),
+];
+
+/// How each request in turn is verified.
+struct Asks(std::vec::IntoIter<Verify>);
+
+impl Tap for Asks {
+    fn request(&mut self, request: &mut Request) {
+        *request = request.clone().verifying(self.0.next().unwrap());
+    }
+}
+
+/// The client makes one of these requests every 30 s. The holder of [`BACK`] lies for so long, from the twentieth token on.
+fn spoilt(pins: &[[u16; 2]], asks: &[Verify], for_s: f64) -> (Story, Node) {
+    let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", 30 * nth);
+    let events = format!("events=[{}]", Vec::from_iter((0..asks.len()).map(ask)).join(","));
+    let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
+    let mut settings = vec!["expect={ verified = true }", "load.output_tokens=[2000, 2000]", &events];
+    settings.extend(caches.iter().map(String::as_str));
+    let story = Story::unstarted(Strategy::default(), pins, &settings);
+    let mut story = story.tapped(Asks(Vec::from(asks).into_iter())).started();
+    story.run_until_delivered(20);
+    let faulty = story.server_of(BACK[0]);
+    story.simulation.strike(faulty, Fault::Lie { for_s });
+    story.run_until_delivered(40);
+    (story, faulty)
+}
+
+/// Adds so many honest holders of [`BACK`], too slow to draw a session away.
+fn join(story: &mut Story, count: usize, faulty: Node) -> Vec<Node> {
+    (0..count).for_each(|_| story.add_peer(BACK));
+    story.simulation.run_for(5.0);
+    let honest = Vec::from_iter(story.simulation.director().holders_of(BACK[0]).filter(|&it| it != faulty));
+    assert_eq!(honest.len(), count);
+    honest.iter().for_each(|&it| story.simulation.strike(it, Fault::Slow { factor: 5.0, for_s: 1000.0 }));
+    honest
+}
+
+fn last_token_ms(session: &Session) -> Ms {
+    session.tokens.last().unwrap().ms
+}
+
+#[track_caller]
+fn is_soon_distrusted(session: &Session) {
+    assert_eq!(session.end, End::Failed, "{:?}", session.notices);
+    assert!(session.error.as_ref().unwrap().contains("not to be trusted"), "{:?}", session.error);
+    assert!(session.ended_ms - last_token_ms(session) < 10_000, "{:?}", session.notices);
+}
+
+#[test]
+fn an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder() {
+    for (verify, pins) in SWARMS {
+        let (mut story, faulty) = spoilt(pins, &[verify], 1000.0);
+        join(&mut story, 1, faulty);
+        story.simulation.strike(faulty, Fault::Freeze { for_s: 3.0 });
+        story.simulation.run_for(30.0);
+        is_soon_distrusted(story.session());
+    }
+}
+
+#[test]
+fn an_answer_takes_no_more_tokens_from_a_holder_that_another_request_has_caught() {
+    for (verify, pins) in SWARMS {
+        let (mut story, faulty) = spoilt(pins, &[verify, Verify::WherePossible], 1000.0);
+        join(&mut story, 2, faulty);
+        story.simulation.run_for(50.0);
+        let [first, second] = &story.judge().0.sessions[..] else { panic!() };
+        is_soon_distrusted(first);
+        let caught_ms = second.liars.first().expect("the second request has caught it").1;
+        assert!(last_token_ms(first) <= caught_ms + 100);
+    }
+}
+
+#[test]
+fn a_convicted_holder_serves_no_later_request_until_it_passes_the_test() {
+    for (verify, pins) in SWARMS {
+        let (mut story, faulty) = spoilt(pins, &[verify; 4], 70.0);
+        let honest = join(&mut story, 2, faulty);
+        story.simulation.strike(faulty, Fault::Freeze { for_s: 3.0 });
+        story.simulation.run_for(15.0);
+        is_soon_distrusted(story.session());
+        honest.into_iter().for_each(|it| story.simulation.strike(it, Fault::Leave));
+        story.simulation.run_for(80.0);
+        let sessions = story.judge().0.sessions;
+        let error = sessions[1].error.as_deref().unwrap_or_default();
+        assert!(sessions[1].tokens.is_empty() && error.contains("holder of blocks 4..8"), "{error}");
+        assert_eq!(sessions[3].end, End::Done, "{:?}", sessions[3].error);
+    }
+}
+
+#[test]
+fn no_answer_that_has_been_contradicted_waits_for_good() {
+    let public = Options { liars: true, where_possible: true, ..Options::default() };
+    for (seed, drafts) in [(7_710_166, true), (900, false)] {
+        let problems = trial(seed, &Options { drafts, ..public.clone() }).unwrap().problems;
+        assert!(problems.is_empty(), "{seed}: {}", problems[0].story);
+    }
+}

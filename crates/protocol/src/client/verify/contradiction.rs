@@ -1,0 +1,211 @@
+//! Whether a session's delivered tokens still stand.
+//!
+//! They *rest on* those hops of the last token that no witness checked. Earlier hops do not count, since each replay has reproduced
+//! what they sent. Such a hop is *in question* once its peer has been convicted, or a chain with another holder in its place has
+//! given other rows. It would reproduce its own faults, so from then on its word counts for nothing. No token is delivered until
+//! a chain without it has reproduced the tokens, or a peer of the chain that spoke against it has been shown to be wrong.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Verifier;
+use crate::client::pipeline::Dispute;
+use crate::client::progress::Progress;
+use crate::client::shared::Shared;
+use crate::{GenerateError, NodeId, Span, Time};
+
+/// Time to hear of the holders that there are. With the repair before it, the user has waited less than 10 s.
+const SEARCH_FOR_A_JUDGE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Standing {
+    rests_on: SmallVec<[(NodeId, Span); 2]>,
+    objections: Vec<Objection>,
+    /// When a new chain was last at work that could bear the tokens out.
+    hoped_at: Time,
+}
+
+#[derive(PartialEq)]
+struct Objection {
+    blocks: Span,
+    /// Their hop. A chain that contradicts its own peers' earlier work does not say which.
+    against: Option<NodeId>,
+    /// The peers that could have made it up. A conviction has none.
+    raised_by: Vec<NodeId>,
+}
+
+impl Standing {
+    pub fn is_in_question(&self) -> bool {
+        !self.objections.is_empty()
+    }
+
+    pub fn questions(&self, peer: NodeId) -> bool {
+        self.questioned().any(|hop| hop.0 == peer)
+    }
+
+    fn questions_in(&self, peer: NodeId, blocks: Span) -> bool {
+        self.questioned().any(|hop| hop.0 == peer && hop.1.overlaps(blocks))
+    }
+
+    pub fn questioned(&self) -> impl Iterator<Item = (NodeId, Span)> {
+        self.objections.iter().filter_map(|it| Some((it.against?, it.blocks)))
+    }
+
+    pub fn rests_on(&self, peer: NodeId) -> bool {
+        self.rests_on.iter().any(|hop| hop.0 == peer)
+    }
+
+    /// Whether the tokens rest on a peer, or it has spoken against them.
+    pub fn involves(&self, peer: NodeId) -> bool {
+        self.rests_on(peer) || self.objections.iter().any(|it| it.raised_by.contains(&peer))
+    }
+
+    /// The peer that the tokens rest on in a block, unless that was checked.
+    pub fn unchecked(&self, block: u16) -> Option<NodeId> {
+        self.rests_on.iter().find(|hop| hop.1.contains(block)).map(|hop| hop.0)
+    }
+
+    pub fn on_token(&mut self, unchecked: impl Iterator<Item = (NodeId, Span)>) {
+        self.rests_on.clear();
+        self.rests_on.extend(unchecked);
+    }
+
+    /// Takes the `hops` that a chain has had since the last token, whose rows at a `boundary` differ from those that came before.
+    fn on_mismatch(&mut self, now: Time, boundary: u16, hops: &[(NodeId, Span)]) {
+        let parties = || hops.iter().filter(|hop| hop.1.start <= boundary);
+        for (peer, blocks) in self.rests_on.clone() {
+            if blocks.start < boundary && parties().any(|hop| hop.0 != peer && hop.1.overlaps(blocks)) {
+                let raised_by = parties().map(|hop| hop.0).collect();
+                self.raise(now, Objection { blocks, against: Some(peer), raised_by });
+            }
+        }
+    }
+
+    pub fn on_conviction(&mut self, now: Time, liar: NodeId) {
+        self.overrule(liar);
+        for (_, blocks) in self.rests_on.clone().into_iter().filter(|hop| hop.0 == liar) {
+            self.raise(now, Objection { blocks, against: Some(liar), raised_by: Vec::new() });
+        }
+    }
+
+    /// Drops the objections that may be this peer's doing.
+    pub fn overrule(&mut self, peer: NodeId) {
+        self.objections.retain(|it| !it.raised_by.contains(&peer));
+    }
+
+    /// Takes the `hops` of a chain whose peers differ from each other. One of those is at fault, so objections that needed them all are dropped.
+    fn on_discord(&mut self, hops: &[(NodeId, Span)]) {
+        self.objections
+            .retain(|it| !hops.iter().all(|hop| Some(hop.0) != it.against && it.raised_by.contains(&hop.0)));
+    }
+
+    fn raise(&mut self, now: Time, objection: Objection) {
+        if self.objections.is_empty() {
+            self.hoped_at = now;
+        }
+        if !self.objections.contains(&objection) {
+            self.objections.push(objection);
+        }
+    }
+
+    /// What the user is told if the session ends while its tokens are in question.
+    pub fn verdict(&self) -> Option<GenerateError> {
+        let blocks = self.objections.iter().map(|it| it.blocks).reduce(Span::hull)?;
+        let is_proven = self.objections.iter().any(|it| it.raised_by.is_empty());
+        Some(if is_proven { GenerateError::Disproved } else { GenerateError::Contradicted { blocks } })
+    }
+}
+
+impl Verifier {
+    /// Notes each chain that has come to contradict the delivered tokens.
+    pub(super) fn hear_objections(&mut self, now: Time) {
+        let last = self.lead().blocks().end;
+        let recruit = self.recruiting.as_mut().and_then(|it| it.recruit.as_mut()).map(|it| &mut it.side);
+        for side in self.sides.iter_mut().chain(recruit) {
+            let Some(dispute) = side.pipeline.dispute else { continue };
+            side.note_hops();
+            match dispute {
+                _ if side.new_hops.iter().any(|hop| self.liars.contains_key(&hop.0)) => {}
+                // The model gave numbers there before.
+                Dispute::ReplayedNan(_) => side.new_hops.iter().for_each(|hop| self.standing.overrule(hop.0)),
+                // A new chain has no earlier rows but the last, so elsewhere its peers differ only from each other.
+                Dispute::Mismatch(boundary) if side.is_on_trial && boundary < last => {
+                    self.standing.on_discord(&Vec::from_iter(
+                        side.new_hops.iter().copied().filter(|hop| hop.1.start <= boundary),
+                    ));
+                }
+                Dispute::Mismatch(boundary) => {
+                    self.standing.on_mismatch(now, boundary, &side.new_hops);
+                    // Beside verified blocks, the other chain may yet bear the tokens out.
+                    let is_alone = self.quorum == 1 && side.is_on_trial && !self.standing.rests_on.is_empty();
+                    if is_alone && !self.standing.is_in_question() {
+                        let (blocks, raised_by) =
+                            (Span::new(0, last), side.new_hops.iter().map(|hop| hop.0).collect());
+                        self.standing.raise(now, Objection { blocks, against: None, raised_by });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Lets the tokens stand once a chain has reproduced them without the hops in question. Ends a session that finds no new chain to try.
+    pub(super) fn weigh_objections(
+        &mut self,
+        now: Time,
+        shared: &Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        let Some(verdict) = self.standing.verdict() else { return Ok(()) };
+        let standing = &mut self.standing;
+        let suspects =
+            Vec::from_iter(self.doubts.suspects().iter().filter(|&&peer| !standing.questions(peer)));
+        for side in self.sides.iter().filter(|side| side.pipeline.dispute.is_none()) {
+            let route = side.pipeline.route();
+            if route.is_empty() || route.iter().any(|hop| standing.questions_in(hop.peer, hop.span)) {
+                continue;
+            }
+            if side.vote(progress).is_some() {
+                standing.objections.clear();
+                return Ok(());
+            }
+            // The same peers are tried again too, but nothing waits for that.
+            let is_new =
+                suspects.is_empty() || suspects.iter().any(|&&peer| route.iter().all(|hop| hop.peer != peer));
+            if is_new && side.pipeline.gaps(shared).is_empty() {
+                standing.hoped_at = now;
+            }
+        }
+        if now - self.standing.hoped_at >= SEARCH_FOR_A_JUDGE { Err(verdict) } else { Ok(()) }
+    }
+
+    /// Why the token that is being picked must not end the answer, if so. A session reads convictions only between tokens.
+    pub fn objection(&self, shared: &Shared) -> Option<GenerateError> {
+        let is_convicted = self.standing.rests_on.iter().any(|hop| shared.reputation.is_convicted(hop.0));
+        is_convicted.then_some(GenerateError::Disproved).or_else(|| self.standing.verdict())
+    }
+
+    /// Whether a peer must not serve this session unchecked. While a recruit lasts, its test may yet clear the peer.
+    pub(super) fn is_discredited(&self, peer: NodeId) -> bool {
+        self.liars.contains_key(&peer) || self.standing.questions(peer) && self.recruit().is_none()
+    }
+
+    /// The next session must not settle in this one's place on a peer whose tokens stand contradicted, nor on one that spoke against it.
+    pub(super) fn report_objections(&self, now: Time, shared: &mut Shared) {
+        for Objection { blocks, against, raised_by } in &self.standing.objections {
+            let Some(against) =
+                against.filter(|&it| !raised_by.is_empty() && !shared.reputation.is_convicted(it))
+            else {
+                continue;
+            };
+            let membership = shared.discovery.membership();
+            let is_rival = |&peer: &NodeId| {
+                !self.standing.rests_on(peer)
+                    && membership.advert(peer).is_some_and(|it| it.span.overlaps(*blocks))
+            };
+            for peer in raised_by.iter().copied().filter(is_rival).chain([against]) {
+                shared.reputation.disputants.add(now, peer, &[]);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! All that a client knows against peers. Every session of the client reads it and adds to it, verified or not.
+//!
+//! A peer that has failed the known-answer test is *convicted*, and serves no session until it has passed. One that has only
+//! been in a dispute serves on, but no verified session leaves it further blocks to itself.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::disputants::{Disputants, MOST_DISPUTANTS, REMEMBERED_FOR};
+use crate::client::shared::Shared;
+use crate::limits::ADVERT_LIFETIME;
+use crate::{Message, NodeId, Time};
+
+/// While a session waits for holders, a convicted peer takes the test again this often.
+const RETEST: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(in crate::client) struct Reputation {
+    convicted: FxHashMap<NodeId, Conviction>,
+    /// When each peer last lied or had a part in a dispute, and whether it has been convicted of it.
+    disputed: FxHashMap<NodeId, (Time, bool)>,
+    pub(super) disputants: Disputants,
+    /// The last answer to each block's known-answer test that two holders gave.
+    pub(super) agreed_answers: FxHashMap<u16, u64>,
+}
+
+struct Conviction {
+    /// The answers to the test that were known when the peer was convicted, by block.
+    known: FxHashMap<u16, u64>,
+    /// When the peer last failed the test.
+    failed: Time,
+    /// When it was last given the test.
+    asked: Time,
+}
+
+impl Reputation {
+    pub fn is_convicted(&self, peer: NodeId) -> bool {
+        self.convicted.contains_key(&peer)
+    }
+
+    pub(super) fn convicted(&self) -> impl Iterator<Item = NodeId> {
+        self.convicted.keys().copied()
+    }
+
+    pub(super) fn was_lately_in_dispute(&self, now: Time, peer: NodeId) -> bool {
+        self.disputed.get(&peer).is_some_and(|&(at, _)| now - at < ADVERT_LIFETIME)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.convicted.retain(|_, it| now - it.failed < REMEMBERED_FOR);
+        self.disputed.retain(|_, (at, _)| now - *at < ADVERT_LIFETIME);
+        self.disputants.expire(now);
+    }
+
+    pub(super) fn on_dispute(&mut self, now: Time, peers: &[NodeId]) {
+        peers.iter().for_each(|&peer| self.disputed.entry(peer).or_default().0 = now);
+    }
+
+    /// Its dispute has turned out to be another's doing.
+    pub(super) fn on_acquittal(&mut self, peer: NodeId) {
+        if self.disputed.get(&peer).is_some_and(|&(_, is_convicted)| !is_convicted) {
+            self.disputed.remove(&peer);
+        }
+    }
+
+    pub(super) fn convict(&mut self, now: Time, peer: NodeId, known: FxHashMap<u16, u64>) {
+        self.disputed.insert(peer, (now, true));
+        self.convicted.insert(peer, Conviction { known, failed: now, asked: now });
+        if self.convicted.len() > MOST_DISPUTANTS
+            && let Some((_, oldest)) = self.convicted.iter().map(|(&peer, it)| (it.failed, peer)).min()
+        {
+            self.convicted.remove(&oldest);
+        }
+    }
+
+    /// Takes a peer's answers, for the blocks from `first` on. A convict is let off if it was `asked` after its conviction, and all
+    /// are right that can be marked. Silence lets nobody off.
+    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+        let Some(conviction) = self.convicted.get_mut(&peer).filter(|it| asked > it.failed) else { return };
+        let right = |block| self.agreed_answers.get(&block).or(conviction.known.get(&block)).copied();
+        let marks = (first..=u16::MAX).zip(hashes).filter_map(|(block, &hash)| Some(right(block)? == hash));
+        match marks.reduce(|all, next| all && next) {
+            Some(true) => drop(self.convicted.remove(&peer)),
+            Some(false) => conviction.failed = now,
+            None => {}
+        }
+    }
+}
+
+/// Gives the test again to those of the convicted that serve, and are due.
+pub(super) fn retest(now: Time, shared: &mut Shared) {
+    let membership = shared.discovery.membership();
+    for (&peer, conviction) in &mut shared.reputation.convicted {
+        if now - conviction.asked >= RETEST
+            && let Some(entry) = membership.get(peer).filter(|it| it.is_serving())
+        {
+            conviction.asked = now;
+            shared.outbox.send(
+                now,
+                &entry.advert.contact,
+                Message::KnownAnswerTest { stamp: now.as_nanos() },
+            );
+        }
+    }
+}
