@@ -77,6 +77,25 @@ def test_an_effort_reaches_the_template_in_every_api_and_in_the_reference(strive
         assert post(striver, f"/v1/{path}", **own, **fields)["digest"] == expected
 
 
+def test_a_template_that_refuses_an_effort_gets_the_nearest_that_it_takes(tmp_path):
+    picky = "{{ reasoning_effort if reasoning_effort in ['low', 'medium', 'xhigh'] else raise_exception('no such effort') }}"
+    folder, fields = write_talker(tmp_path / "picky", picky + TEMPLATE), {"max_tokens": 4, "seed": 1, **LONG}
+    digests = {effort: reference(HELLO, model=folder, reasoning_effort=effort, **fields)["digest"] for effort in ["low", "medium", "xhigh"]}
+    assert len(set(digests.values())) == 3
+    with Swarm(folder) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        for asked, taken in [("high", "xhigh"), ("max", "xhigh"), ("minimal", "low"), ("medium", "medium")]:
+            for path, own in [
+                ("chat/completions", {"messages": HELLO, "reasoning_effort": asked}),
+                ("responses", {"input": HELLO, "reasoning": {"effort": asked}}),
+                ("messages", {"messages": HELLO, "output_config": {"effort": asked}}),
+            ]:
+                assert post(gateway, f"/v1/{path}", **own, **fields)["digest"] == digests[taken]
+        assert post(gateway, "/api/chat", messages=HELLO, think="high", stream=False, options={"num_predict": 1})["done"]
+        assert "no such effort" in post(gateway, "/v1/chat/completions", messages=HELLO, reasoning_effort="heroic", **fields)["error"]["message"]
+
+
 def said(**fields):
     return {"messages": [*HELLO, {"role": "assistant", "content": "Hi", **fields}, *HELLO]}
 

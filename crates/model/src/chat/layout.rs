@@ -12,6 +12,7 @@ use super::{
     typescript,
 };
 use crate::InputError;
+use serde_json::{Map, Value};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -59,6 +60,8 @@ enum System {
 pub(super) struct Renderer<'a> {
     pub chat: &'a Chat,
     pub template: &'a ChatTemplate,
+    /// The chat's own, as the template takes them.
+    pub variables: Map<String, Value>,
     pub thoughts: ThoughtFormat,
     pub calls: Option<&'a CallFormat>,
     /// Of the chat's [marks](stem_of_marks).
@@ -196,7 +199,7 @@ impl Renderer<'_> {
         let answers = messages.iter_mut().filter(|it| it.role == "assistant");
         let wedge = format!("{}{}", self.stem, "9".repeat(MARK_DIGITS));
         answers.for_each(|answer| self.thoughts.hide_mentions(&mut answer.content, &wedge));
-        let mut variables = self.chat.chat_template_kwargs.clone();
+        let mut variables = self.variables.clone();
         variables.extend(template_variables(&messages, tools, shape));
         if self.template.source.contains(typescript::VARIABLE) {
             variables["tools"].sort_all_objects();

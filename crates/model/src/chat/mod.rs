@@ -2,6 +2,7 @@
 
 mod answer_format;
 mod call_format;
+mod effort;
 pub(crate) mod harmony;
 mod jinja;
 mod json;
@@ -225,6 +226,7 @@ impl Chat {
         let renderer = Renderer {
             chat: self,
             template,
+            variables: effort::fitted_variables(self, template),
             thoughts,
             calls: calls.as_ref().or(of_harmony.as_ref()),
             stem: layout::stem_of_marks(self),
