@@ -130,6 +130,7 @@ Read these first, in this order.
 | [research](research.md) | one pass for choices, endings and hidden states; steering and patching |
 | [key-order](key-order.md) | a call's arguments may come in any order |
 | [valid-spellings](valid-spellings.md) | a grammar forbids only what is invalid, or has no end |
+| [overruling](overruling.md) | a model that wants an invalid value is overruled, and the answer says so |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
 
 ## The lab and CI

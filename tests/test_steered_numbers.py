@@ -1,109 +1,171 @@
-"""A number that its schema forbids must not be turned into another."""
+"""A valid answer is never changed. Any other is made valid, never by an exponent, and says where the model was overruled."""
 
 import json
+import warnings
 
 import actor
 import jsonschema
-import openai
 import pytest
-from harness import Swarm
+from harness import Swarm, reference, request
+from relay_chain import Client, OverruledWarning
 
-INTEGER, SHARE = {"type": "integer"}, {"type": "number", "minimum": 0, "maximum": 1}
-ASKED = {"model": "actor", "messages": [{"role": "user", "content": "Hello"}], "temperature": 0, "max_tokens": 50}
+NUMBER, INTEGER, SHARE = {"type": "number"}, {"type": "integer"}, {"type": "number", "minimum": 0, "maximum": 1}
+HELLO = [{"role": "user", "content": "Hello"}]
+# What the scripted model wants to write, by what it is asked. Off its script it prefers a brace.
+SCRIPTS = {
+    "fraction": ['{"n": ', "2.5", "}"],
+    "percent": ['{"n": 9', "5", " }"],
+    "millions": ['{"n": 3.5', "e6", "\n}"],
+    "unit": ['{"n": 1.12', "e", "V}"],
+    "call": ['<tool_call>\n{"name": "f", "arguments": ', '{"n": 2.50', "  }", "}\n</tool_call>"],
+}
+STEADY = {"temperature": 0, "max_tokens": 50, "logit_bias": {ord("}"): 1}}
 
 
 def with_field(number):
     return {"type": "object", "properties": {"n": number}, "required": ["n"], "additionalProperties": False}
 
 
+def as_format(number):
+    return {"type": "json_schema", "schema": with_field(number)}
+
+
+def asking(script):
+    return [{"role": "user", "content": script}]
+
+
 @pytest.fixture(scope="module")
 def counter(tmp_path_factory):
-    """It wants to write 2.5, as an answer or in a call. Asked about lanternfish, it wants 3.5e6, with the exponent as a token of its own."""
     with pytest.MonkeyPatch.context() as patch:
-        opening, _, closing = actor.SCRIPTS["read_secret"]
-        scripts = {"greet": ['{"n": ', "2.5", "}"], "read_secret": [opening, '{"n": 2.5', " }", closing], "essay": ['{"n": 3.5', "e6", "\n}"]}
-        patch.setattr(actor, "SCRIPTS", scripts)
+        patch.setattr(actor, "SCRIPTS", SCRIPTS)
+        patch.setattr(actor, "TEMPLATE", actor.TEMPLATE.replace("<|{{ cue.name }}|>", "<|{{ messages[-1].content }}|>"))
         folder = actor.write_actor(tmp_path_factory.mktemp("counter") / "actor", blocks=1)
     with Swarm(folder) as swarm:
         swarm.serve("0..1")
-        yield swarm.gateway()
+        gateway = swarm.gateway()
+        gateway.folder = folder
+        yield gateway
 
 
-def test_a_model_that_writes_a_fraction_for_an_integer_is_not_made_to_add_an_exponent(talker):
-    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 2.5'}]
-    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
-    answer = json.load(talker.post("chat/completions", **asked, logit_bias={ord("}"): 100}, temperature=0, max_tokens=40))
-    assert answer["error"]["code"] == "schema_not_followed"
+@pytest.mark.parametrize("script, number, written", [
+    ("fraction", INTEGER, "2.0"), ("fraction", SHARE, "1"), ("fraction", {"enum": [25, 7]}, "25"), ("fraction", {"minimum": 100}, "200"),
+    ("percent", SHARE, "1"), ("unit", NUMBER, "1.12"),
+], ids=str)
+def test_a_forbidden_number_becomes_a_valid_one_with_no_exponent_as_in_the_reference(counter, script, number, written):
+    asked = STEADY | {"response_format": as_format(number)}
+    [choice] = json.load(counter.post("chat/completions", messages=asking(script), **asked))["choices"]
+    assert (choice["message"]["content"].replace(" }", "}"), choice["finish_reason"]) == (f'{{"n": {written}}}', "stop")
+    alone = reference(asking(script), model=counter.folder, **asked)
+    assert (alone["text"], alone["tokens"]) == (choice["message"]["content"], choice["token_ids"])
+    assert alone["overruled_tokens"] == choice["overruled_tokens"] and choice["overruled_tokens"][0] == 2
 
 
-@pytest.mark.parametrize("number", [INTEGER, SHARE, {"minimum": 100}, {"enum": [25, 7]}], ids=str)
-@pytest.mark.parametrize("strict", [None, False, True])
-def test_a_forbidden_number_is_named_in_an_error(counter, number, strict):
-    asked = {"response_format": {"type": "json_schema", "schema": with_field(number)}}
-    if strict is not None:
-        asked = {"tools": [{"type": "function", "function": {"name": "read_secret", "parameters": with_field(number), "strict": strict}}]}
-    with pytest.raises(openai.BadRequestError, match=r"the number 2\.5,") as failure:
-        counter.openai.chat.completions.create(**asked, **ASKED)
-    assert failure.value.code == "schema_not_followed"
+@pytest.mark.parametrize("strict", [False, True])
+def test_so_does_one_in_a_call(counter, strict):
+    tools = [{"type": "function", "function": {"name": "f", "parameters": with_field(INTEGER), "strict": strict}}]
+    [choice] = json.load(counter.post("chat/completions", messages=asking("call"), tools=tools, **STEADY))["choices"]
+    assert choice["message"]["tool_calls"][0]["function"]["arguments"] == '{"n": 2.0  }' and choice["overruled_tokens"][0] == 2
 
 
-def test_an_exponent_that_the_model_wants_is_written(counter):
-    asked = ASKED | {"messages": [{"role": "user", "content": "lanternfish"}], "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
-    assert json.loads(counter.openai.chat.completions.create(**asked).choices[0].message.content) == {"n": 3_500_000}
+def every_api(number, script):
+    """Each API's path, its request, and the key of the text in its stream."""
+    schema, messages, prompt = with_field(number), asking(script), f"<|{script}|>"
+    options = {"temperature": 0, "num_predict": 200}
+    return [
+        ("/v1/chat/completions", {"messages": messages, "response_format": as_format(number), **STEADY}, "content"),
+        ("/v1/completions", {"prompt": prompt, "response_format": as_format(number), **STEADY}, "text"),
+        ("/v1/responses", {"input": messages, "text": {"format": {"name": "n", **as_format(number)}}, **STEADY}, "delta"),
+        ("/v1/messages", {"messages": messages, "output_config": {"format": as_format(number)}, **STEADY}, "text"),
+        ("/api/chat", {"messages": messages, "format": schema, "options": options}, "content"),
+        ("/api/generate", {"prompt": prompt, "raw": True, "format": schema, "options": options}, "response"),
+    ]
+
+
+def values_of(key, within):
+    if isinstance(within, dict):
+        return [within[key]] if key in within else values_of(key, list(within.values()))
+    return [found for part in within for found in values_of(key, part)] if isinstance(within, list) else []
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("script, value, places", [("fraction", 2, [2]), ("millions", 3_500_000, [])])
+def test_every_api_tells_whether_the_model_was_overruled(counter, stream, script, value, places):
+    for path, asked, key in every_api(INTEGER, script):
+        lines = request(counter.url + path, "POST", asked | {"stream": stream}).read().decode().splitlines()
+        events = [json.loads(line.removeprefix("data: ")) for line in lines if line.startswith(("{", "data: {"))]
+        assert [told[0] for told in values_of("overruled_tokens", events)] == places, (path, events)
+        if stream:
+            assert json.loads("".join(values_of(key, events))) == {"n": value}, path
+
+
+def test_the_python_client_warns_only_if_the_model_was_overruled(counter):
+    client, asked = Client(counter.url), STEADY | {"response_format": as_format(INTEGER)}
+    with pytest.warns(OverruledWarning, match=r"tokens \[2"):
+        assert client.generate(asking("fraction"), **asked) == '{"n": 2.0}'
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", OverruledWarning)
+        assert client.generate(asking("millions"), **asked) == "".join(SCRIPTS["millions"])
+
+
+def test_a_number_that_the_limit_cuts_is_not_lost(counter):
+    asked = STEADY | {"messages": asking("fraction"), "response_format": as_format(INTEGER), "max_tokens": 2}
+    assert json.load(counter.post("chat/completions", **asked))["choices"][0]["message"]["content"] == '{"n": 2.5'
+
+
+def test_top_k_keeps_the_same_tokens_under_a_format_as_with_none(talker):
+    """The quote, then the forbidden line break, then letters that a mask would let into the top two."""
+    messages = [*HELLO, {"role": "assistant", "content": '"'}]
+    bias = {ord('"'): 100, ord("\n"): 95} | {ord(letter): 90 for letter in "abcdef"}
+    asked = {"messages": messages, "continue_final_message": True, "logit_bias": bias, "top_k": 2, "temperature": 2, "max_tokens": 1}
+
+    def first(**more):
+        return json.load(talker.post("chat/completions", **asked, **more))["choices"][0]["token_ids"]
+
+    valid = [seed for seed in range(100) if first(seed=seed) == [ord('"')]]
+    assert len(valid) > 20
+    for seed in valid:
+        assert first(seed=seed, response_format={"type": "json_schema", "schema": {"type": "string"}}) == [ord('"')]
 
 
 @pytest.mark.parametrize("number", [INTEGER, SHARE], ids=str)
 def test_a_model_with_no_number_in_mind_is_led_to_a_valid_one(talker, number):
-    form = {"type": "json_schema", "schema": with_field(number)}
     for seed in range(40):
-        answer = json.load(talker.post("chat/completions", messages=ASKED["messages"], response_format=form, temperature=1, seed=seed, max_tokens=900))
+        answer = json.load(talker.post("chat/completions", messages=HELLO, response_format=as_format(number), temperature=1, seed=seed, max_tokens=900))
         assert "choices" in answer, (seed, answer)
-        jsonschema.validate(json.loads(answer["choices"][0]["message"]["content"]), form["schema"])
-
-
-def test_a_number_that_more_digits_make_valid_gets_them(talker):
-    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 1'}]
-    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field({"enum": [10, 25]})}}
-    answer = json.load(talker.post("chat/completions", **asked, logit_bias={ord("}"): 100, ord("0"): 99}, temperature=0, max_tokens=40))
-    assert answer["choices"][0]["message"]["content"] == "0}"
-
-
-def test_a_model_that_is_only_half_inclined_to_end_a_number_gets_no_exponent_either(talker):
-    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 3.1'}]
-    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(INTEGER)}}
-    bias = {ord(letter): 50 for letter in "123456789},] \n"}
-    for seed in range(10):
-        answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=2, seed=seed, max_tokens=60))
-        assert answer["error"]["code"] == "schema_not_followed"
+        jsonschema.validate(json.loads(answer["choices"][0]["message"]["content"]), with_field(number))
 
 
 def going_on(talker, begun, number, wishes):
     """The rest of an answer, or its error's code, if the model wants these letters, the first most."""
     messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": ' + begun}]
-    asked = {"messages": messages, "continue_final_message": True, "response_format": {"type": "json_schema", "schema": with_field(number)}}
+    asked = {"messages": messages, "continue_final_message": True, "response_format": as_format(number)}
     bias = {ord(letter): 100 - 20 * place for place, letter in enumerate(wishes)}
     answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=0, max_tokens=30, repetition_penalty=2, repetition_penalty_range=1))
-    return answer["error"]["code"] if "error" in answer else answer["choices"][0]["message"]["content"]
+    if "error" in answer:
+        return answer["error"]["code"]
+    assert answer["choices"][0]["overruled_tokens"]
+    return answer["choices"][0]["message"]["content"]
 
 
-@pytest.mark.parametrize("begun, number, wishes", [("3.11", {"type": "number"}, ".2}"), ("1.", INTEGER, "5Me}"), ("20", INTEGER | {"multipleOf": 15}, "}0")])
-def test_a_second_point_or_a_unit_or_an_end_is_not_replaced_by_digits_without_limit(talker, begun, number, wishes):
+@pytest.mark.parametrize("begun, number, wishes", [("2.5", INTEGER, "}e1"), ("95", SHARE, "}e-2"), ("1.12e", NUMBER, "V4}")])
+def test_a_forbidden_number_that_the_caller_has_begun_gets_no_exponent_either(talker, begun, number, wishes):
     assert going_on(talker, begun, number, wishes) == "schema_not_followed"
 
 
-def test_a_fraction_that_can_only_be_zeros_gets_one(talker):
-    assert going_on(talker, "1234.0", INTEGER, "50}") == "}"
+@pytest.mark.parametrize("begun, number, wishes, rest", [
+    ("1", {"enum": [10, 25]}, "}0", "0}"), ("1.", INTEGER, "Me0}", "0}"), ("20", INTEGER | {"multipleOf": 15}, "}01", "10}"), ("", SHARE, "9}0", "1}"),
+])
+def test_a_number_that_more_digits_make_valid_gets_them(talker, begun, number, wishes, rest):
+    assert going_on(talker, begun, number, wishes) == rest
 
 
-@pytest.mark.parametrize("begun, number, wishes", [("19.95", {"type": "number"}, ",9}"), ("0.5", SHARE, "%1}"), ("8", INTEGER | {"maximum": 10}, "5.}")])
-def test_a_valid_number_gets_no_decimals_in_place_of_a_forbidden_token(talker, begun, number, wishes):
+@pytest.mark.parametrize("begun, number, wishes", [
+    ("19.95", NUMBER, ",9}"), ("0.5", SHARE, "%1}"), ("8", INTEGER | {"maximum": 10}, "5.}"), ("3.11", NUMBER, ".2}"), ("1234.0", INTEGER, "50}"),
+    ("2.5e6", INTEGER, ",1}"), ("2.50", NUMBER, "%e}"),
+])
+def test_a_valid_number_gets_nothing_more_in_place_of_a_forbidden_token(talker, begun, number, wishes):
     assert going_on(talker, begun, number, wishes) == "}"
 
 
 def test_digits_in_a_string_are_no_number(talker):
     assert going_on(talker, '"3.1', {"enum": ["3.1", "3.12"]}, '.2"}') == '2"}'
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/grammar-a-number-out-of-bounds-fails.md")
-def test_a_model_that_was_not_told_the_bounds_is_led_within_them(talker):
-    assert going_on(talker, "", SHARE, "9}0") != "schema_not_followed"

@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 62
+## Open: 61
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -18,7 +18,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
-- [A request fails where its model begins a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
 - [MiniCPM5 must write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
@@ -67,7 +66,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 603
+## Fixed: 605
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -116,6 +115,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
 - [A signal left the terminal of `relay chat` with no echo](chat-a-signal-leaves-the-echo-off.md)
+- [Claude Code's default effort was refused with Qwen3.8's template](chat-an-effort-that-the-template-lacks-is-refused.md)
 - [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
 - [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
 - [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
@@ -296,6 +296,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An argument that only a condition names could not be written](grammar-a-conditional-argument-is-dropped.md)
 - [Llama's forced call had to be spelt as its template spells it](grammar-a-forced-bare-call-has-one-spelling.md)
 - [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
+- [A request failed where its model began a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
 - [A text in tags came back as the number infinity](grammar-a-text-in-tags-becomes-infinity.md)
 - [A unit became an exponent, and a multiple never ended](grammar-a-unit-becomes-an-exponent.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)

@@ -1,6 +1,6 @@
-# A request fails where its model begins a number beyond the schema's bounds
+# A request failed where its model began a number beyond the schema's bounds
 
-**Status:** open (other)
+**Status:** fixed
 
 **Found by** an independent test of the gateway.
 
@@ -10,6 +10,6 @@
 
 **Tried.** Both other ways have been run. To forbid that 9 turned a valid `3e-05` into another value. To let the grammar finish the number gave values far from the model's. Mantissas of one digit would not help, since most tokenizers give each digit a token. A fix must hold a number's tokens back, and write it again under a stricter rule.
 
-**Test.** `test_a_model_that_was_not_told_the_bounds_is_led_within_them` in `tests/test_steered_numbers.py`, expected to fail.
+**Fix.** The number's text is held back, and [amended if only an exponent could save it](../overruling.md). The answer says that the model was overruled.
 
-**Known issue.** If a model begins a number that only an exponent could bring within its schema, such as 95 under a `maximum` of 1, the request fails with `schema_not_followed`. Name the bounds in the prompt.
+**Test.** `test_a_forbidden_number_becomes_a_valid_one_with_no_exponent_as_in_the_reference` in `tests/test_steered_numbers.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** A number is meant if the model had one in mind at any of its tokens. Such a number also fails once it has been made 20 digits longer.
 
-**Test.** `test_a_second_point_or_a_unit_or_an_end_is_not_replaced_by_digits_without_limit` in `tests/test_steered_numbers.py`.
+That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Cost.** Those requests fail with `schema_not_followed`.
+**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.

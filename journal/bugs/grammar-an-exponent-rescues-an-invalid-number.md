@@ -14,6 +14,6 @@ The first fix failed as soon as over half of the probability was on forbidden di
 
 Two other ways were weighed. Forbidding `2.5` again would turn a valid `2.5e6` into 2. Letting every mantissa end, and leaving it to the validator, would also fail the answers of a model that has no number in mind and ends one by chance.
 
-**Test.** `tests/test_steered_numbers.py`.
+That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Cost.** Such a request now fails, where 9d86995d returned another number than the model meant.
+**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.

@@ -12,6 +12,6 @@
 
 Whole digits are still steered, as by any grammar: 85 becomes 8 under a maximum of 10, -5 becomes 5 under a minimum of 0, and 12:30 becomes 1230. An `integer` that no exponent could save is cut, as in 9d86995d: 1234.56 becomes 1234.0. To fail there was built, and taken out since it refuses every rating of 4.5. To fail at whole digits broke 18 of 20 answers under an `enum` of numbers. To end an integer at a forbidden comma would make 1 of 1,234,567.
 
-**Test.** The tests after `going_on` in `tests/test_steered_numbers.py`.
+That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Cost.** A request fails where a model wants a second point.
+**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.

@@ -10,6 +10,7 @@ import os
 import urllib.error
 import urllib.parse
 import urllib.request
+import warnings
 from collections.abc import Iterable, Mapping
 from functools import cached_property, partial
 from typing import Any, Literal, Union, overload
@@ -44,6 +45,10 @@ Array = NDArray[np.float32]
 # A gateway gives one request 256 MiB, and holds a verified one's hidden states twice. More take another pass.
 STATE_BYTES_AT_ONCE = 120 << 20
 DEFAULT_TOKENS = 64
+
+
+class OverruledWarning(UserWarning):
+    """The `response_format` forbade what the model would have written, so the text may have values that it did not mean."""
 
 
 class Client:
@@ -216,6 +221,10 @@ class Client:
         # A slow answer's header has gone out before its end, and so may name too few.
         spans = {tuple(span) for part in [answer, *answer.get("choices", [])] for span in part.get("unverified_blocks", [])}
         verifying.warn_of(", ".join(f"{start}..{end}" for start, end in sorted(spans)))
+        for choice in answer.get("choices", []):
+            if places := choice.get("overruled_tokens"):
+                message = f"the format overruled the model at tokens {places} of choice {choice['index']}"
+                warnings.warn_explicit(message, OverruledWarning, "relay_chain", 0)
         return answer
 
     def _send(self, path: str, body: Options | None) -> bytes:

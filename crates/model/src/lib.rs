@@ -80,7 +80,7 @@ pub use draft::{Draft, DraftSession, Drafter};
 pub use error::{InputError, ModelError};
 pub use export::export;
 pub use finite::NotFinite;
-pub use grammar::{ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
+pub use grammar::{Amendment, ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
 pub use info::ModelInfo;
 pub use intervention::{Intervention, InterventionJson, Interventions, Positions, is_reserved_row};
 pub use known_answer::question;

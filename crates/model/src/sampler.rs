@@ -1,7 +1,8 @@
 //! One answer's choices, for sessions whose client has to see each token's logits.
 
 use crate::{
-    ForbiddenNumber, Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget,
+    Amendment, ForbiddenNumber, Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling,
+    ThoughtBudget,
 };
 
 /// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
@@ -23,6 +24,10 @@ pub struct Pick {
     pub logprobs: Option<Logprobs>,
     /// The grammar allows nothing after this token.
     pub is_last: bool,
+    /// The grammar forbade the token that the model would have picked without it.
+    pub is_overruled: bool,
+    /// For the answer's reader, before it takes this token.
+    pub amendment: Option<Amendment>,
 }
 
 /// Why a [`Sampler`] has no choice.
@@ -31,7 +36,7 @@ pub enum PickError {
     /// The grammar cannot go on.
     #[error(transparent)]
     Grammar(#[from] GrammarError),
-    /// The grammar could go on only to another number than the model means.
+    /// The grammar could go on only by forcing an exponent.
     #[error(transparent)]
     Number(#[from] ForbiddenNumber),
     /// The logits are no numbers.
@@ -62,29 +67,36 @@ impl Sampler {
         let logits = model.logits(activation);
         NotFinite::check(&logits)?;
         let due = self.thought_budget.as_ref().and_then(ThoughtBudget::due);
+        let (mut is_overruled, mut amendment) = (false, None);
         let (token, is_last) = match (&mut self.grammar, due.filter(|&due| (due as usize) < logits.len())) {
             (None, Some(token)) => (token, false),
             (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             (Some(grammar), due) => {
                 let mut allowed = grammar.allowed(model.info().vocabulary)?;
-                self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));
-                let adjusted = sampling.adjust(&logits, position, history);
-                let wanted = || sampling.draw(&adjusted, position);
-                grammar.keep_fraction(model, &mut allowed, &adjusted, wanted)?;
-                let mut masked = logits.clone();
-                mask(&mut masked, &allowed);
+                // Drawn with no mask, since top-k and top-p would keep other tokens under one, and so change a valid answer.
                 let due = due.filter(|&due| allowed[due as usize]);
-                let token = due.unwrap_or_else(|| sampling.pick(&masked, position, history));
+                let mut token = due.unwrap_or_else(|| sampling.pick(&logits, position, history));
+                is_overruled = !allowed[token as usize];
+                if is_overruled {
+                    amendment = grammar.overrule(&mut allowed)?;
+                    amendment.iter().try_for_each(|it| grammar.amend(it))?;
+                }
+                self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));
+                if !allowed[token as usize] {
+                    let mut masked = logits.clone();
+                    mask(&mut masked, &allowed);
+                    token = sampling.pick(&masked, position, history);
+                }
                 if !allowed[token as usize] {
                     return Err(grammar.stuck("no token is allowed").into());
                 }
-                grammar.check_mantissa(model, &allowed, token, &adjusted, wanted)?;
                 (token, grammar.advance(token)?)
             }
         };
         self.history.tokens.push(token);
         self.thought_budget.iter_mut().for_each(|budget| budget.push(model, token));
-        Ok(Pick { token, logprobs: self.top_logprobs.map(|top| Logprobs::of(token, &logits, top)), is_last })
+        let logprobs = self.top_logprobs.map(|top| Logprobs::of(token, &logits, top));
+        Ok(Pick { token, logprobs, is_last, is_overruled, amendment })
     }
 }
 

@@ -60,7 +60,7 @@ impl Reply for Completion {
             logprobs,
             echo,
             texts,
-            ..order::common(fields, served, &form, AnswerFormat::default())?
+            ..order::common(fields, served, &form, AnswerFormat::of_raw_prompt(&form, &served.model))?
         };
         let frame = Frame::read(fields, served, format!("cmpl-{id:016x}"), form.created, &order)?;
         Ok((order, Completion(frame)))

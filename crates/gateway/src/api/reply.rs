@@ -391,6 +391,9 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
     if let Some(end) = &piece.end {
         (object["seed"], object["digest"]) = (end.seed.into(), end.digest.to_string().into());
         end.unverified.add_to(object);
+        if !end.overruled.is_empty() {
+            object["overruled_tokens"] = json!(end.overruled);
+        }
     }
 }
 

@@ -33,6 +33,8 @@ pub struct End {
     pub seed: u64,
     pub digest: Digest,
     pub unverified: Unverified,
+    /// The places among the generated tokens at which a grammar forbade the model's own choice.
+    pub overruled: Vec<u32>,
 }
 
 /// Why a choice ended.
@@ -89,6 +91,7 @@ pub struct Writer {
     ignore_eos: bool,
     seed: u64,
     unverified: Unverified,
+    overruled: Vec<u32>,
     /// Counts characters for the offsets.
     utf8: Utf8Stream,
     reader: AnswerReader,
@@ -111,6 +114,7 @@ impl Writer {
             ignore_eos: order.ignore_eos,
             seed,
             unverified,
+            overruled: Vec::new(),
             utf8: Utf8Stream::default(),
             reader: AnswerReader::new(order.format.clone()),
             stop: StopFilter::new(order.stops.clone()),
@@ -150,13 +154,20 @@ impl Writer {
     pub fn echo(&mut self, id: u32, logprobs: Option<Logprobs>) {
         // The answer may finish a character that the prompt has begun.
         self.utf8.push(&self.model.token_bytes(id));
-        self.reader.push(&self.model, id);
+        self.reader.skip(&self.model, id);
         self.echoed.tokens.push(Token { id, offset: self.echo.place(&self.model, id), logprobs });
     }
 
     /// Adds a generated token, with the sampler's `pick` if the gateway chose it. `digest` is the session's so far.
     pub fn write(&mut self, id: u32, pick: Option<Pick>, digest: Digest) -> Piece {
         let is_end_token = self.model.info().end_tokens.contains(&id);
+        if pick.as_ref().is_some_and(|pick| pick.is_overruled) {
+            self.overruled.push(self.usage.generated);
+        }
+        if let Some(amendment) = pick.as_ref().and_then(|pick| pick.amendment.as_ref()) {
+            self.reader.amend(amendment);
+            self.offset = self.offset + amendment.added.len() - amendment.dropped;
+        }
         let (logprobs, is_last) = pick.map_or((None, false), |pick| (pick.logprobs, pick.is_last));
         let (token, was_thinking) = (self.place(id, logprobs), self.reader.is_thinking());
         let is_unread = self.reader.passes_over(&self.model, id);
@@ -189,8 +200,9 @@ impl Writer {
             None if self.has_calls => Finish::Called,
             None => Finish::Complete,
         };
-        let unverified = self.unverified.clone();
-        Piece { end: Some(End { finish, usage: self.usage, seed: self.seed, digest, unverified }), ..piece }
+        let (unverified, overruled) = (self.unverified.clone(), self.overruled.clone());
+        let end = End { finish, usage: self.usage, seed: self.seed, digest, unverified, overruled };
+        Piece { end: Some(end), ..piece }
     }
 
     fn place(&mut self, id: u32, logprobs: Option<Logprobs>) -> Token {

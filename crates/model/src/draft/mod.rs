@@ -9,7 +9,8 @@ mod tests;
 
 use self::lookup::Lookup;
 use self::small_model::{Reading, SmallModel};
-use crate::{Grammar, GrammarError, History, Model, ModelError, Sampling};
+use crate::grammar::DraftGrammar;
+use crate::{Grammar, History, Model, ModelError, PickError, Sampling};
 use std::sync::Arc;
 
 /// A guess at a session's next token.
@@ -45,7 +46,7 @@ pub struct DraftSession {
     drafter: Drafter,
     text: History,
     sampling: Sampling,
-    grammar: Option<Grammar>,
+    grammar: Option<DraftGrammar>,
     source: Source,
 }
 
@@ -136,7 +137,7 @@ impl DraftSession {
         Some(draft)
     }
 
-    fn try_guess(&mut self, is_wanted: impl Fn() -> bool) -> Result<Option<Draft>, GrammarError> {
+    fn try_guess(&mut self, is_wanted: impl Fn() -> bool) -> Result<Option<Draft>, PickError> {
         let DraftSession { drafter: Drafter { vocabulary, .. }, text, sampling, grammar, source } = self;
         if let Source::SmallModel(reading) = source
             && !reading.make_room(&text.tokens)
@@ -154,8 +155,17 @@ impl DraftSession {
             Source::SmallModel(reading) => {
                 let Some(mut logits) = reading.logits(&text.tokens, is_wanted) else { return Ok(None) };
                 logits.truncate(*vocabulary as usize);
-                allowed()?.inspect(|allowed| crate::sampler::mask(&mut logits, allowed));
-                small_model::draw(&logits, sampling, text)
+                let own = small_model::draw(&logits, sampling, text);
+                match allowed()?.zip(grammar.as_mut()) {
+                    Some((mut allowed, grammar))
+                        if !own.as_ref().is_some_and(|it| allowed[it.token as usize]) =>
+                    {
+                        grammar.overrule(&mut allowed)?;
+                        crate::sampler::mask(&mut logits, &allowed);
+                        small_model::draw(&logits, sampling, text)
+                    }
+                    _ => own,
+                }
             }
             Source::Nothing => None,
         })

@@ -1,6 +1,5 @@
 //! A JSON answer that the caller has begun.
 
-use super::matchers::{Reply, Request};
 use super::{Grammar, GrammarError, error};
 
 impl Grammar {
@@ -9,9 +8,7 @@ impl Grammar {
         if json.is_empty() {
             return Ok(self);
         }
-        let Reply::Tokens(tokens) = self.step(|_| Request::Spell(json.into()))? else {
-            return Err(self.stuck("its start has no tokens"));
-        };
+        let tokens = self.spell(json)?;
         self.consume(&tokens).map_err(|_| {
             error("response_format", "no JSON that follows it begins as the assistant's last message does")
         })?;

@@ -1,6 +1,7 @@
 //! All that calls `llguidance`. It runs in a sandbox, since one step of a matcher can take any time and memory.
 
 use super::first_line;
+use crate::controls::FLAG;
 use crate::sandbox::Service;
 use llguidance::api::TopLevelGrammar;
 use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
@@ -49,7 +50,7 @@ pub enum Reply {
     Done,
     /// No matcher has that id.
     Unknown,
-    /// A bit for each token, and one more for the end.
+    /// A bit for each token, and one more each for the end and for a flag.
     Mask(Vec<u32>),
     Tokens(Vec<u32>),
     Consumed {
@@ -115,8 +116,10 @@ fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
     // The matcher gets an end token of its own, after the model's tokens, because a model may have none or several.
     let end = words.len() as u32;
     words.push([&[TokTrie::SPECIAL_TOKEN_MARKER][..], b"end"].concat());
+    // No token of the model's is a flag alone, so only we can lead it into the rules for a number with no exponent.
+    words.push(FLAG.to_string().into());
     let tokens: TokEnv =
-        Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 1, end), &words)));
+        Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 2, end), &words)));
     let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
     factory.quiet().limits_mut().verbose_errors = false;
     factory.limits_mut().max_items_in_row = MOST_ITEMS_IN_ROW;

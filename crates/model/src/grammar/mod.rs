@@ -10,10 +10,10 @@ mod drafts;
 mod formats;
 mod lark;
 mod listed;
-mod mantissa;
 mod matchers;
 mod numbers;
 mod objects;
+mod overrule;
 mod pool;
 mod schema_limits;
 mod strings;
@@ -24,13 +24,14 @@ mod tests;
 mod turn;
 
 pub use self::custom::LarkGrammar;
+pub(crate) use self::drafts::DraftGrammar;
 pub use self::lark::GrammarError;
 use self::lark::{Markup, error};
-pub use self::mantissa::ForbiddenNumber;
-use self::mantissa::Intent;
 pub(crate) use self::matchers::Matchers;
 use self::matchers::{Reply, Request};
 use self::objects::{PUNCTUATION, Writer};
+pub(crate) use self::overrule::number_start;
+pub use self::overrule::{Amendment, ForbiddenNumber};
 use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
@@ -59,15 +60,15 @@ pub struct GrammarCompiler {
 pub struct Grammar {
     compiled: Arc<Compiled>,
     matcher: Handle,
-    /// The answer so far.
+    /// The answer so far, as the matcher has taken it.
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
-    intent: Intent,
 }
 
 /// What all answers to one request share.
 struct Compiled {
+    model: Arc<Model>,
     tenant: Tenant,
     lark: String,
     /// The matcher of which each answer gets a copy.
@@ -141,15 +142,17 @@ impl Compilation<'_> {
             self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
         }
         let matcher = self.tenant.new_handle();
-        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
-        Grammar {
-            compiled: Arc::new(compiled),
-            matcher,
-            tokens: Vec::new(),
-            begun: 0,
-            intent: Intent::default(),
-        }
-        .after(&format.begun_json)
+        let compiled = Compiled {
+            model: self.compiler.model.clone(),
+            tenant: self.tenant,
+            lark,
+            original,
+            field,
+            banned,
+            end_tokens,
+        };
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+            .after(&format.begun_json)
     }
 
     fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
@@ -231,10 +234,8 @@ impl Compilation<'_> {
 impl Grammar {
     /// Whether each token of a vocabulary of this size may come next.
     pub(crate) fn allowed(&mut self, vocabulary: u32) -> Result<Vec<bool>, GrammarError> {
-        let Reply::Mask(mask) = self.step(Request::Mask)? else { return Err(self.stuck("it has no mask")) };
-        let has =
-            |token: u32| mask.get(token as usize / 32).is_some_and(|bits| bits >> (token % 32) & 1 == 1);
-        let mut allowed: Vec<bool> = (0..vocabulary).map(has).collect();
+        let has = self.mask()?;
+        let mut allowed: Vec<bool> = (0..vocabulary).map(&has).collect();
         self.compiled.banned.iter().for_each(|&token| allowed[token as usize] = false);
         for &token in self.compiled.end_tokens.iter().filter(|&&token| token < vocabulary) {
             allowed[token as usize] = has(vocabulary);
@@ -256,6 +257,29 @@ impl Grammar {
         error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
     }
 
+    /// Says of each of the matcher's tokens whether it may come next.
+    fn mask(&self) -> Result<impl Fn(u32) -> bool + use<>, GrammarError> {
+        let Reply::Mask(mask) = self.step(Request::Mask)? else { return Err(self.stuck("it has no mask")) };
+        Ok(move |token: u32| mask.get(token as usize / 32).is_some_and(|bits| bits >> (token % 32) & 1 == 1))
+    }
+
+    /// Any tokens that spell `text`.
+    fn spell(&self, text: &str) -> Result<Vec<u32>, GrammarError> {
+        match self.step(|_| Request::Spell(text.into()))? {
+            Reply::Tokens(tokens) => Ok(tokens),
+            _ => Err(self.stuck("it has no tokens")),
+        }
+    }
+
+    /// Takes back all but the first `kept` tokens.
+    fn rewind(&mut self, kept: usize) -> Result<(), GrammarError> {
+        if kept < self.tokens.len() {
+            self.step(|id| Request::Rollback(id, self.tokens.len() - kept))?;
+            self.tokens.truncate(kept);
+        }
+        Ok(())
+    }
+
     fn consume(&mut self, tokens: &[u32]) -> Result<(), GrammarError> {
         for piece in tokens.chunks(TOKENS_PER_PIECE) {
             self.step(|id| Request::Consume(id, piece.into()))?;
@@ -275,13 +299,7 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar {
-            compiled: self.compiled.clone(),
-            matcher,
-            tokens: self.tokens.clone(),
-            begun: self.begun,
-            intent: self.intent.clone(),
-        }
+        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
     }
 }
 

@@ -3,16 +3,21 @@
 //! A number is `0.DIGITS` times ten to the power of its *point*, as in [`Decimal`]. Of two positive numbers the greater has the greater
 //! point, or else the greater digits. A regular expression can tell both, if the point of a mantissa lies within a few places.
 //! Each is written out, since the lexer runs out of fuel on an intersection of bounds.
+//!
+//! After a flag, which no model can write, come only the ways with no exponent. [`overrule`](super::overrule) has a use for that.
 
 use super::terminal::{Terminal, either, numerals};
 use crate::Decimal;
+use crate::controls::FLAG;
 use crate::schema::{Bound, Bounds, Choice};
 use serde_json::{Number, Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::ops::RangeInclusive;
 
-const ANY_SIZE: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?";
+const ANY_SIZE: &str = r"(0|[1-9][0-9]*)(\.[0-9]+)?";
+/// Every exponent's pattern begins so.
+const EXPONENT: &str = "[eE]";
 /// The points of mantissas, from 0.001 to 999.
 const SHIFTS: RangeInclusive<i128> = -2..=3;
 /// Python's `%.17e` writes so many after the point.
@@ -35,8 +40,7 @@ impl Numbers {
     pub fn of(choice: &Choice<'_>, may_be_rounded: bool) -> Numbers {
         let mut bounds = Bounds::of(choice);
         let lists = Vec::from_iter(choice.lists().map(|values| {
-            let numbers = values.iter().filter_map(Value::as_number).filter(|&it| bounds.allow(&it.into()));
-            Terminal::AnyOf(numbers.map(|number| listed(number, may_be_rounded)).collect())
+            Vec::from_iter(values.iter().filter_map(Value::as_number).filter(|&it| bounds.allow(&it.into())))
         }));
         let mut multiples = None;
         if lists.is_empty() && !bounds.steps.iter().all(is_power_of_ten) {
@@ -46,28 +50,54 @@ impl Numbers {
                 Err(_) => bounds.steps.retain(is_power_of_ten),
             }
         }
-        let terminal = match lists.is_empty() {
-            true => Some(within(&bounds)).filter(|it| *it != Terminal::AnyOf(Vec::new())),
-            false => Some(Terminal::AllOf(lists)).filter(|it| !it.is_empty()),
+        let written = |form| {
+            let any_of = |list: &Vec<&Number>| {
+                Terminal::AnyOf(list.iter().map(|it| listed(it, may_be_rounded, form)).collect())
+            };
+            match lists.is_empty() {
+                true => Some(within(&bounds, form)).filter(|it| *it != Terminal::AnyOf(Vec::new())),
+                false => {
+                    Some(Terminal::AllOf(lists.iter().map(any_of).collect())).filter(|it| !it.is_empty())
+                }
+            }
         };
+        let flagged = written(Form::Plain).map(|plain| Terminal::exactly(&FLAG.to_string()).then(plain));
+        let terminal =
+            written(Form::Any).map(|any| Terminal::AnyOf([any].into_iter().chain(flagged).collect()));
         Numbers { terminal, multiples }
     }
 }
 
-fn listed(number: &Number, may_be_rounded: bool) -> Terminal {
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Any,
+    /// With no exponent.
+    Plain,
+}
+
+impl Form {
+    fn keep(self, ways: impl IntoIterator<Item = String>) -> Vec<String> {
+        ways.into_iter().filter(|way| self == Form::Any || !way.contains(EXPONENT)).collect()
+    }
+
+    fn with_optional(self, mantissa: String, exponent: &str) -> Terminal {
+        Terminal::Regex(if self == Form::Any { format!("{mantissa}({exponent})?") } else { mantissa })
+    }
+}
+
+fn listed(number: &Number, may_be_rounded: bool, form: Form) -> Terminal {
     let Decimal { sign, digits, point } = number.into();
     let is_long = number.is_f64() && (digits.len() > 15 || point > 15);
     if let Some(float) = number.as_f64().filter(|_| may_be_rounded && is_long) {
         let bound =
             |float| Number::from_f64(float).map(|it| Bound { limit: (&it).into(), is_exclusive: true });
-        return within(&Bounds {
-            lower: bound(float.next_down()),
-            upper: bound(float.next_up()),
-            steps: Vec::new(),
-        });
+        return within(
+            &Bounds { lower: bound(float.next_down()), upper: bound(float.next_up()), steps: Vec::new() },
+            form,
+        );
     }
     if sign == 0 {
-        return zero("");
+        return zero("", form);
     }
     let with_point_at = |point| exactly(&digits, point);
     let shifts =
@@ -76,7 +106,7 @@ fn listed(number: &Number, may_be_rounded: bool) -> Terminal {
     Terminal::Regex(format!(
         "{}{}",
         if sign < 0 { "-" } else { "" },
-        either(scientific.chain([with_point_at(point)]))
+        either(form.keep(scientific.chain([with_point_at(point)])))
     ))
 }
 
@@ -90,10 +120,10 @@ fn exactly(digits: &str, point: i128) -> String {
     }
 }
 
-fn within(bounds: &Bounds) -> Terminal {
+fn within(bounds: &Bounds, form: Form) -> Terminal {
     let Bounds { lower, upper, steps } = bounds;
     if lower.is_none() && upper.is_none() && steps.is_empty() {
-        return Terminal::Regex(format!("-?{ANY_SIZE}"));
+        return form.with_optional(format!("-?{ANY_SIZE}"), &format!("{EXPONENT}[+-]?[0-9]+"));
     }
     let negated = |bound: &Option<Bound>| {
         let mut bound = bound.clone()?;
@@ -114,16 +144,17 @@ fn within(bounds: &Bounds) -> Terminal {
                 steps: steps.clone(),
             }),
         };
+        let sizes = form.keep(sizes);
         ways.extend((!sizes.is_empty()).then(|| Terminal::Regex(format!("{sign}{}", either(sizes)))));
     }
     // A sign that could lead only to zero would turn a forbidden -5 into that.
     let has_sign = !is_whole(bounds) || lower.as_ref().is_none_or(|lower| lower.limit.sign < 0);
-    ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if has_sign { "-?" } else { "" })));
+    ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if has_sign { "-?" } else { "" }, form)));
     Terminal::AnyOf(ways)
 }
 
-fn zero(sign: &str) -> Terminal {
-    Terminal::Regex(format!(r"{sign}0(\.0{{1,{MOST_MANTISSA_DIGITS}}})?({})?", exponents(0, 0)))
+fn zero(sign: &str, form: Form) -> Terminal {
+    form.with_optional(format!(r"{sign}0(\.0{{1,{MOST_MANTISSA_DIGITS}}})?"), &exponents(0, 0))
 }
 
 /// The positive numbers within the bounds that are multiples of ten to the power of `unit`.
@@ -314,7 +345,7 @@ fn exponents(least: i128, greatest: i128) -> String {
         let widths = (1..=3).filter(|&width| first < 10i128.pow(width));
         sign.to_owned() + &either(widths.map(|width| numerals(first as u32..=last as u32, width, 10)))
     });
-    format!("[eE]{}", either(ways))
+    format!("{EXPONENT}{}", either(ways))
 }
 
 /// The power of ten that the last digit of `number` counts.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use relay_model::{
     AnswerFormat, AnswerReader, Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model,
-    NotFinite, Pick, PickError, Pooler, Pooling,
+    NotFinite, Parts, Pick, PickError, Pooler, Pooling,
 };
 use relay_model::{InterventionJson, Interventions, Reference, Sampler, Sampling, ThoughtBudget};
 use serde::{Deserialize, Serialize, Serializer};
@@ -81,6 +81,9 @@ pub struct Question {
 pub struct Answer {
     tokens: Vec<u32>,
     digest: String,
+    /// The places among `tokens` at which a grammar forbade the model's own choice.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    overruled_tokens: Vec<usize>,
     #[serde(flatten)]
     words: Option<Words>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -174,8 +177,11 @@ impl Question {
         let budget =
             line.thinking_budget.map_or(Ok(None), |tokens| ThoughtBudget::new(model, &format, tokens))?;
         let mut sampler = Sampler::new(&prompt, sampling, grammar, line.logprobs.then_some(0)).within(budget);
+        // For each token, whether the model was overruled, and how that changed the text.
+        let mut rulings = Vec::new();
         let choose = |activation: &[f32]| match sampler.pick(model, activation) {
-            Ok(Pick { token, logprobs: scores, is_last }) => {
+            Ok(Pick { token, logprobs: scores, is_last, is_overruled, amendment }) => {
+                rulings.push((is_overruled, amendment));
                 logprobs.extend(scores.map(|scores| Some(scores.logprob)));
                 let is_last = is_last || info.end_tokens.contains(&token) && !line.ignore_eos;
                 if is_last { ControlFlow::Break(Some(token)) } else { ControlFlow::Continue(token) }
@@ -187,7 +193,8 @@ impl Question {
         };
         let Generated { tokens, digest } =
             reference.steer(&prompt, &line.claimed, line.max_tokens, choose)?;
-        let answer = Answer { tokens, digest: digest.to_string(), ..Answer::default() };
+        let overruled_tokens = (0..tokens.len()).filter(|&at| rulings[at].0).collect();
+        let answer = Answer { tokens, digest: digest.to_string(), overruled_tokens, ..Answer::default() };
         match failure {
             Some(PickError::Grammar(error)) => {
                 return Err(BadInput(format!("`{}`: {error}", error.field)).into());
@@ -217,7 +224,12 @@ impl Question {
         let logits = logits.map(|rows| model.logits(&rows[rows.len() - info.width..]));
         NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
-            let parts = AnswerReader::new(format).read_whole(model, &answer.tokens);
+            let (mut reader, mut parts) = (AnswerReader::new(format), Parts::default());
+            for (&token, (_, amendment)) in answer.tokens.iter().zip(rulings) {
+                amendment.iter().for_each(|it| reader.amend(it));
+                parts.append(reader.push(model, token));
+            }
+            parts.append(reader.finish());
             let calls = parts.whole_calls(|_| String::new()).into_iter();
             let tool_calls = calls.map(|call| Call { name: call.name, arguments: call.arguments }).collect();
             Words { prompt, text: parts.text, reasoning_content: parts.thoughts, tool_calls }

@@ -80,7 +80,13 @@ fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Ord
     } else if fields.flag("raw")? {
         let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
         let prompt = Prompt::Text(fields.require("prompt")?).encode(&served.model, "prompt", add_start)?;
-        order::for_prompt(fields, served, (&chat, "prompt"), (prompt, AnswerFormat::default()), limit)?
+        order::for_prompt(
+            fields,
+            served,
+            (&chat, "prompt"),
+            (prompt, AnswerFormat::of_raw_prompt(&chat, &served.model)),
+            limit,
+        )?
     } else {
         let system = fields.take::<String>("system")?.filter(|text| !text.trim().is_empty());
         chat.messages.extend(system.map(|text| ChatMessage::new("system", text)));

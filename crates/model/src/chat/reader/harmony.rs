@@ -47,6 +47,10 @@ impl HarmonyReader {
         matches!(self.state, State::Thoughts)
     }
 
+    pub fn is_in_call(&self) -> bool {
+        matches!(self.state, State::Arguments(_))
+    }
+
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
         self.state = match &mut self.state {

@@ -4,6 +4,7 @@ mod arguments;
 mod call_formats;
 mod drafts;
 mod key_order;
+mod overruled;
 mod quotations;
 mod spellings;
 mod turns;

@@ -152,7 +152,7 @@ fn json_goes_on_from_where_the_caller_has_left_it() {
         }
         assert!(family.compile(&begun("{\"a\":")).is_err_and(|error| error.field == "response_format"));
         let mut own = family.compile(&begun("[tr")).unwrap().0.unwrap();
-        assert_eq!(own.for_drafts().allowed_after(&[], 256), own.allowed(256));
+        assert_eq!(own.for_drafts().allowed_after(&[], 256).unwrap(), own.allowed(256).unwrap());
     }
 }
 
