@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 61
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -18,7 +18,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
-- [MiniCPM5 must write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -66,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 606
+## Fixed: 607
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -315,6 +314,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
 - [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
 - [A grammar made up the digits of a fraction](grammar-makes-up-a-fraction.md)
+- [MiniCPM5 had to write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [An integer could not be `-0.0`](grammar-negative-zero.md)
 - [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
 - [OLMo 3's calls came back as text](grammar-olmo-s-call-comes-back-as-text.md)

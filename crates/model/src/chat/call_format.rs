@@ -36,6 +36,8 @@ pub(crate) struct ArgumentTags {
     pub close: String,
     /// How the template writes `null`, `true` and `false`. Many write them as Python does.
     pub own_words: [String; 3],
+    /// Whether it writes lists and objects as Python does too, as in `['a', None]`.
+    pub has_python_lists: bool,
     /// What may stand before and after a string, and is no part of it. MiniCPM5 has XML's CDATA.
     pub wrapper: Option<[String; 2]>,
 }

@@ -36,6 +36,7 @@ pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
 use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
+pub(crate) use reader::PYTHON_WORDS;
 pub use reader::{AnswerReader, CallPiece, Parts};
 use results::number_calls;
 pub use template::ChatTemplate;

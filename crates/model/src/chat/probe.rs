@@ -15,6 +15,7 @@ const NAMES: [&str; 2] = ["zq_first", "zq_second"];
 const DESCRIPTION: &str = "zq_description";
 const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
 const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
+const LIST: &str = r#"{"zq_key":["zq_value"]}"#;
 const WORDS: &str = r#"{"zq_null":null,"zq_true":true,"zq_false":false}"#;
 /// A string that XML would have to escape.
 const MARKUP: &str = "zq_<&\nzq_";
@@ -126,11 +127,21 @@ impl Probe<'_> {
             let own = after_key.and_then(|(_, rest)| Some(rest.split_once(close)?.0));
             own.filter(|own| !own.is_empty() && own.chars().all(char::is_alphabetic)).unwrap_or(word).into()
         });
+        let has_python_lists = before_string == before_json
+            && self.render("", &[LIST]).is_some_and(|it| it.contains("['zq_value']"));
         let wrapper = self.wrapper(before_string, close);
         let [open, before_string, before_json, close] =
             [open, before_string, before_json, close].map(Into::into);
         is_usable.then_some(CallFormat {
-            tags: Some(ArgumentTags { open, before_string, before_json, close, own_words, wrapper }),
+            tags: Some(ArgumentTags {
+                open,
+                before_string,
+                before_json,
+                close,
+                own_words,
+                has_python_lists,
+                wrapper,
+            }),
             ..format
         })
     }

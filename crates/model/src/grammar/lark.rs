@@ -51,6 +51,6 @@ impl Markup<'_> {
         let [open, before_string, before_json, close] =
             [&tags.open, &tags.before_string, &tags.before_json, &tags.close].map(|tag| self.0.flagged(tag));
         let wrapper = tags.wrapper.as_ref().map(|ends| ends.each_ref().map(|end| self.0.flagged(end)));
-        ArgumentTags { open, before_string, before_json, close, own_words: tags.own_words.clone(), wrapper }
+        ArgumentTags { open, before_string, before_json, close, wrapper, ..tags.clone() }
     }
 }

@@ -4,10 +4,11 @@
 //! is another value. The library's own rules forbid many: keys out of order, most escapes, and exponents within bounds.
 
 use super::any_order::Members;
-use super::lark::library_json;
+use super::lark::{library_json, literal};
 use super::numbers::Numbers;
 use super::strings::Spelling;
 use super::terminal::Terminal;
+use crate::chat::PYTHON_WORDS;
 use crate::schema::{Bounds, Choice, Schema, TooLarge};
 use indexmap::{IndexMap, IndexSet};
 use serde_json::Value;
@@ -32,6 +33,8 @@ const MOST_EARLY: u64 = 4;
 pub struct Writer<'a> {
     pub schema: Schema<'a>,
     pub rules: String,
+    /// Of the strings in lists and objects. With Python's, its words are allowed there too.
+    pub spelling: Spelling,
     /// What the name of each rule begins with.
     stem: &'a str,
     is_strict: bool,
@@ -58,8 +61,10 @@ pub struct Forms {
 
 /// How the members of an object are written.
 pub trait Notation {
-    const SPELLING: Spelling;
     const SEPARATOR: &str;
+
+    /// Of the keys.
+    fn spelling(&self) -> Spelling;
 
     /// All keys that can be written.
     fn any_key(&self) -> Terminal;
@@ -74,14 +79,17 @@ pub trait Notation {
     ) -> Lark;
 }
 
-struct InBraces;
+struct InBraces(Spelling);
 
 impl Notation for InBraces {
-    const SPELLING: Spelling = Spelling::Json;
     const SEPARATOR: &str = "COMMA";
 
+    fn spelling(&self) -> Spelling {
+        self.0
+    }
+
     fn any_key(&self) -> Terminal {
-        Spelling::Json.any_key()
+        self.0.any_key()
     }
 
     fn member<'a>(
@@ -102,6 +110,7 @@ impl<'a> Writer<'a> {
         Writer {
             schema: Schema::new(root),
             rules,
+            spelling: Spelling::Json,
             stem,
             is_strict,
             levels,
@@ -125,11 +134,16 @@ impl<'a> Writer<'a> {
         self.levels = levels.saturating_sub(1);
         let mut ways = Vec::new();
         for choice in self.schema.choices(&schemas)? {
-            if let Some(strings) = Spelling::Json.strings(&choice) {
+            if let Some(strings) = self.spelling.strings(&choice) {
                 ways.push(self.terminal(&strings)?);
             }
             let Forms { words, terminals, rules } = self.forms(&choice)?;
-            ways.extend(words.iter().map(|word| format!("\"{word}\"")).chain(terminals).chain(rules));
+            for word in words.iter().map(Value::to_string) {
+                let python =
+                    PYTHON_WORDS.iter().filter(|it| it.1 == word && self.spelling == Spelling::Python);
+                ways.extend(python.map(|it| it.0).chain([word.as_str()]).map(literal));
+            }
+            ways.extend(terminals.into_iter().chain(rules));
         }
         self.levels = levels;
         if ways.is_empty() {
@@ -152,7 +166,7 @@ impl<'a> Writer<'a> {
             }
         }
         if has("object") {
-            let members = self.members(choice, choice.keys(), &InBraces)?;
+            let members = self.members(choice, choice.keys(), &InBraces(self.spelling))?;
             forms.rules.extend(members.map(|members| format!("OBJECT_START {members} OBJECT_END")));
         }
         if has("array") {
@@ -177,7 +191,7 @@ impl<'a> Writer<'a> {
         for &key in &keys {
             let schemas = self.schema.of_key(choice, key)?;
             match (
-                notation.member(self, N::SPELLING.listed([key]), Some(key), schemas)?,
+                notation.member(self, notation.spelling().listed([key]), Some(key), schemas)?,
                 required.contains(key),
             ) {
                 (Some(member), true) => members.required.push(member),
@@ -190,11 +204,11 @@ impl<'a> Writer<'a> {
         let others = if keys.is_empty() {
             notation.any_key()
         } else {
-            notation.any_key().but(N::SPELLING.listed(keys))
+            notation.any_key().but(notation.spelling().listed(keys))
         };
         let mut classes = vec![(others, HashMap::new())];
         for pattern in choice.key_patterns() {
-            let Some(matching) = N::SPELLING.matching(pattern) else { continue };
+            let Some(matching) = notation.spelling().matching(pattern) else { continue };
             for (keys, mut verdicts) in std::mem::take(&mut classes) {
                 for (is_match, keys) in
                     [(true, keys.clone().and(matching.clone())), (false, keys.but(matching.clone()))]

@@ -6,6 +6,7 @@ use crate::controls::{FLAG, STAND_IN};
 use crate::schema::{Choice, in_rust};
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
 use serde_json::Value;
+use std::slice;
 
 /// An escaped letter of a JSON string. Half of a surrogate pair is none.
 const ANY_ESCAPE: &str = concat!(
@@ -32,6 +33,10 @@ pub enum Spelling {
     Bare,
     /// In quotes, with escapes.
     Json,
+    /// The same in single quotes.
+    Single,
+    /// Either of those two.
+    Python,
 }
 
 /// What lies to one side of a part of a pattern.
@@ -71,38 +76,56 @@ impl Spelling {
     }
 
     pub fn listed<'t>(self, texts: impl IntoIterator<Item = &'t str>) -> Terminal {
-        self.whole(either(texts.into_iter().map(|text| self.text(text))))
+        let texts = Vec::from_iter(texts);
+        self.whole(|it| either(texts.iter().map(|text| it.text(text))))
     }
 
     /// The strings in which `pattern` is found. `None` if it is malformed, or looks ahead or around.
     pub fn matching(self, pattern: &str) -> Option<Terminal> {
-        Some(self.whole(self.search(
-            &regex_syntax::parse(&in_rust(pattern)).ok()?,
-            Side::AnyLetters,
-            Side::AnyLetters,
-        )?))
+        let pattern = regex_syntax::parse(&in_rust(pattern)).ok()?;
+        let search = |it: Spelling| it.search(&pattern, Side::AnyLetters, Side::AnyLetters);
+        let ways = self.each().iter().map(|&it| Some(it.quoted(search(it)?)));
+        ways.collect::<Option<_>>().map(|ways: Vec<_>| Terminal::Regex(ways.join("|")))
     }
 
     /// Any string, with only the escapes that a listed one may have. So it cannot spell a listed key unnoticed.
     pub fn any_key(self) -> Terminal {
-        self.whole(self.any_letters())
+        self.whole(Spelling::any_letters)
     }
 
     fn of_length(self, fewest: u64, most: Option<u64>) -> Terminal {
-        let letter = match self {
-            Spelling::Json => format!(r#"(?:\x7F?[^"\\\x00-\x1F\x7F]|{ANY_ESCAPE})"#),
-            Spelling::Bare => r"(?:\x7F?[^\x7F])".into(),
-        };
-        match (fewest, most.filter(|&most| most < u32::MAX.into())) {
-            (0, None) if self == Spelling::Bare => Terminal::any_text(),
-            (0, None) => self.whole(format!(r#"(?:[^"\\\x00-\x1F]|{ANY_ESCAPE})*"#)),
-            (_, None) => self.whole(format!("{letter}{{{fewest},}}")),
-            (_, Some(most)) => self.whole(format!("{letter}{{{fewest},{most}}}")),
+        let most = most.filter(|&most| most < u32::MAX.into());
+        if (self, fewest, most) == (Spelling::Bare, 0, None) {
+            return Terminal::any_text();
         }
+        let times = format!("{{{fewest},{}}}", most.map(|most| most.to_string()).unwrap_or_default());
+        self.whole(|it| match (it.quote(), fewest, most) {
+            (None, ..) => format!(r"(?:\x7F?[^\x7F]){times}"),
+            (Some(quote), 0, None) => format!(r"(?:[^{quote}\\\x00-\x1F]|\\{quote}|{ANY_ESCAPE})*"),
+            (Some(quote), ..) => format!(r"(?:\x7F?[^{quote}\\\x00-\x1F\x7F]|\\{quote}|{ANY_ESCAPE}){times}"),
+        })
     }
 
-    fn whole(self, letters: String) -> Terminal {
-        Terminal::Regex(if self == Spelling::Json { format!("\"{letters}\"") } else { letters })
+    /// The strings that have these `letters` in one of its spellings.
+    fn whole(self, letters: impl Fn(Spelling) -> String) -> Terminal {
+        Terminal::Regex(Vec::from_iter(self.each().iter().map(|&it| it.quoted(letters(it)))).join("|"))
+    }
+
+    fn each(&self) -> &[Spelling] {
+        if *self == Spelling::Python { &[Spelling::Json, Spelling::Single] } else { slice::from_ref(self) }
+    }
+
+    fn quoted(self, letters: String) -> String {
+        let quote = String::from_iter(self.quote());
+        format!("{quote}{letters}{quote}")
+    }
+
+    fn quote(self) -> Option<char> {
+        match self {
+            Spelling::Bare => None,
+            Spelling::Json | Spelling::Python => Some('"'),
+            Spelling::Single => Some('\''),
+        }
     }
 
     /// Spells a part of a pattern, given what lies `before` and `after` it.
@@ -168,9 +191,10 @@ impl Spelling {
             plain.difference(&letters([(FLAG, FLAG)]));
             plain.union(&letters([(STAND_IN, STAND_IN)]));
         }
-        if self == Spelling::Json {
-            plain.difference(&letters([('\0', '\x1F'), ('"', '"'), ('\\', '\\')]));
-            let escapes = escapes(class);
+        if let Some(quote) = self.quote() {
+            plain.difference(&letters([('\0', '\x1F'), (quote, quote), ('\\', '\\')]));
+            let mut escapes = escapes(class);
+            escapes.extend((quote == '\'' && has(quote)).then(|| escaped(quote)));
             ways.extend((!escapes.is_empty()).then(|| format!(r"\\{}", either(escapes))));
         }
         let ranges = plain.iter().map(|range| format!("{}-{}", escaped(range.start()), escaped(range.end())));

@@ -14,6 +14,9 @@ const ANY_KEY: &str = r#"[^<>"\x00-\x1F]+"#;
 
 /// Lark for all arguments of one tool.
 pub fn arguments(writer: &mut Writer<'_>, tags: &ArgumentTags) -> Lark {
+    if tags.has_python_lists {
+        writer.spelling = Spelling::Python;
+    }
     let (choices, mut ways) = (writer.schema.choices(&[writer.schema.root])?, Vec::new());
     for choice in choices.iter().filter(|choice| choice.types().contains(&"object")) {
         // A key that any choice names is named in all, so that its value is lexed alike in all.
@@ -30,9 +33,12 @@ struct InTags<'t> {
 }
 
 impl Notation for InTags<'_> {
-    const SPELLING: Spelling = Spelling::Bare;
     /// It matches only the empty text. The library cannot compile a rule that changes its parameter and has nothing else.
     const SEPARATOR: &'static str = r"/[^\s\S]/?";
+
+    fn spelling(&self) -> Spelling {
+        Spelling::Bare
+    }
 
     fn any_key(&self) -> Terminal {
         let ends = [&self.tags.before_string, &self.tags.before_json];

@@ -1,5 +1,6 @@
 //! Makes a JSON object of a call's arguments, where each is written in tags.
 
+use super::json::JsonScanner;
 use crate::chat::ArgumentTags;
 use crate::chat::json::Json;
 use crate::chat::parameter::{Parameters, ValueKind};
@@ -38,7 +39,9 @@ impl Arguments {
         // A template writes no quotes around a string, and no blank space around a number.
         let may_be_json =
             text.trim_start().starts_with(['[', '{']) || text.trim() == text && !text.starts_with('"');
-        let json = word.or_else(|| Json::parse(text).filter(|_| may_be_json).map(|json| json.compact()));
+        let is_python = tags.has_python_lists && text.starts_with(['[', '{']);
+        let spelt = if is_python { JsonScanner::without_python(text) } else { text.into() };
+        let json = word.or_else(|| Json::parse(&spelt).filter(|_| may_be_json).map(|json| json.compact()));
         let string = json!(text).to_string();
         let Some(json) = json else { return self.begin(key) + &self.more(string) };
         let kind = match serde_json::from_str::<Value>(&json) {

@@ -31,6 +31,8 @@ enum State {
     /// After this key, whose value is JSON or one of the template's words.
     BeforeJson(String),
     Json(JsonScanner),
+    /// A list or an object that may be Python's, which is given once it is whole.
+    Python(JsonScanner, String),
     /// A value whose type shows only once it is whole.
     Undecided {
         key: String,
@@ -121,7 +123,10 @@ impl CallReader {
             }
             State::BeforeJson(key) if unread.is_at(&["{", "[", "\""])? => {
                 *json += &self.arguments.begin(key);
-                State::Json(JsonScanner::default())
+                match tags.has_python_lists {
+                    true => State::Python(JsonScanner::default(), String::new()),
+                    false => State::Json(JsonScanner::default()),
+                }
             }
             State::BeforeJson(key) => State::Undecided { key: std::mem::take(key), text: String::new() },
             State::Json(scanner) => {
@@ -129,6 +134,11 @@ impl CallReader {
                 let end = unread.move_json(|more| scanner.end_of_value(more), &mut more);
                 *json += &self.arguments.more(more);
                 end.map(|()| State::AfterValue)?
+            }
+            State::Python(scanner, text) => {
+                unread.move_json(|more| scanner.end_of_value(more), text)?;
+                *json += &self.arguments.more(JsonScanner::without_python(text));
+                State::AfterValue
             }
             State::Undecided { key, text } => {
                 unread.move_until(&value_ends, text)?;

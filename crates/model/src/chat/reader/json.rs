@@ -1,9 +1,13 @@
-//! Finds where JSON ends, as it streams.
+//! Finds where JSON ends, as it streams. It may have Python's quotes and words.
+
+/// Each with JSON's.
+pub const PYTHON_WORDS: [(&str, &str); 3] = [("None", "null"), ("True", "true"), ("False", "false")];
 
 #[derive(Clone, Debug, Default)]
 pub struct JsonScanner {
     depth: i32,
-    in_string: bool,
+    /// The one that has opened the current string.
+    quote: Option<u8>,
     is_escaped: bool,
 }
 
@@ -12,7 +16,7 @@ impl JsonScanner {
     pub fn end_of_value(&mut self, more: &str) -> Option<usize> {
         let last = more.bytes().position(|byte| {
             self.scan(byte);
-            self.depth == 0 && !self.in_string
+            self.depth == 0 && self.quote.is_none()
         });
         last.map(|at| at + 1)
     }
@@ -20,16 +24,39 @@ impl JsonScanner {
     /// Whether `text` begins a list or an object, and stops within one of its strings.
     pub fn is_in_inner_string(text: &str) -> bool {
         let mut scanner = JsonScanner::default();
-        text.starts_with(['[', '{']) && scanner.end_of_value(text).is_none() && scanner.in_string
+        text.starts_with(['[', '{']) && scanner.end_of_value(text).is_none() && scanner.quote.is_some()
+    }
+
+    /// `text` with JSON's quotes and words in place of Python's.
+    pub fn without_python(mut text: &str) -> String {
+        let (mut scanner, mut json) = (JsonScanner::default(), String::new());
+        while let Some(letter) = text.chars().next() {
+            let (head, JsonScanner { quote, is_escaped, .. }) = (&text[..letter.len_utf8()], scanner.clone());
+            let (own, in_json) = match (quote, letter) {
+                _ if is_escaped => (head, head),
+                (None | Some(b'\''), '\'') => (head, "\""),
+                (None, _) => {
+                    PYTHON_WORDS.into_iter().find(|it| text.starts_with(it.0)).unwrap_or((head, head))
+                }
+                (Some(b'\''), '"') => (head, "\\\""),
+                _ if text.starts_with("\\'") => ("\\'", "'"),
+                _ => (head, head),
+            };
+            own.bytes().for_each(|byte| scanner.scan(byte));
+            json += in_json;
+            text = &text[own.len()..];
+        }
+        json
     }
 
     fn scan(&mut self, byte: u8) {
         match byte {
             _ if std::mem::take(&mut self.is_escaped) => {}
             b'\\' => self.is_escaped = true,
-            b'"' => self.in_string = !self.in_string,
-            b'{' | b'[' if !self.in_string => self.depth += 1,
-            b'}' | b']' if !self.in_string => self.depth -= 1,
+            b'"' | b'\'' if self.quote.is_none() => self.quote = Some(byte),
+            _ if self.quote == Some(byte) => self.quote = None,
+            b'{' | b'[' if self.quote.is_none() => self.depth += 1,
+            b'}' | b']' if self.quote.is_none() => self.depth -= 1,
             _ => {}
         }
     }

@@ -19,6 +19,7 @@ use crate::grammar::number_start;
 use crate::{Amendment, Model, Utf8Stream};
 use harmony::HarmonyReader;
 use inline::InlineReader;
+pub(crate) use json::PYTHON_WORDS;
 pub use parts::{CallPiece, Parts};
 use quotations::Quotations;
 use unread::Unread;

@@ -138,9 +138,7 @@ fn minicpm_s_cdata_is_no_part_of_a_string() {
     }
 }
 
-// Known issue: journal/bugs/grammar-minicpm-s-lists-must-be-json.md
 #[test]
-#[should_panic(expected = "left: None")]
 fn a_list_may_be_written_as_python_does_if_the_template_writes_it_so() {
     let minicpm =
         in_tags("'<function ' + f.name + '>'", "'<param ' ~ k ~ '>' ~ v ~ '</param>'", "'</function>'", "");
@@ -149,4 +147,41 @@ fn a_list_may_be_written_as_python_does_if_the_template_writes_it_so() {
         minicpm.read(&request, "<function f><param x>['a']</param></function>"),
         called("", "", &[("f", json!({"x": ["a"]}))])
     );
+    let read = |family: &Family, schema: &Value, written: &str| {
+        let request = with_tools(json!({"properties": {"x": schema}}));
+        family.read(&request, &format!("<function f><param x>{written}</param></function>"))
+    };
+    let members = json!({"unit": {"enum": ["C", "it's"]}, "on": {"type": "boolean"}, "code": {"type": "string", "pattern": "^a"}});
+    let object =
+        json!({"type": "object", "properties": members, "required": ["unit"], "additionalProperties": false});
+    for (schema, written, value) in [
+        (&object, "{'on': True, 'unit': 'C', 'code': 'a]'}", json!({"on": true, "unit": "C", "code": "a]"})),
+        (&object, r#"{"unit": "it's", "on": false}"#, json!({"unit": "it's", "on": false})),
+        (&object, r"{'unit': 'it\'s'}", json!({"unit": "it's"})),
+        (
+            &json!({"type": "array"}),
+            r#"[None, 'None "é"\n\\', '</param>']"#,
+            json!([null, "None \"é\"\n\\", "</param>"]),
+        ),
+        (&json!({}), "[{'a': False}]", json!([{"a": false}])),
+        (&json!({"type": "string"}), "['a']", json!("['a']")),
+    ] {
+        assert_eq!(read(&minicpm, schema, written), called("", "", &[("f", json!({"x": value}))]));
+    }
+    for wrong in [
+        "{'unit': 'F'}",
+        "{'on': True}",
+        "{'unit': 'C', 'on': None}",
+        "{'unit': 'C', 'code': 'b'}",
+        "{'unit\": 'C'}",
+    ] {
+        assert_eq!(read(&minicpm, &object, wrong), None, "{wrong}");
+    }
+    let other = in_tags(
+        "'<function ' + f.name + '>'",
+        "'<param ' + k + '>' + text + '</param>'",
+        "'</function>'",
+        "",
+    );
+    assert_eq!(read(&other, &object, "{'unit': 'C'}"), None);
 }
