@@ -64,7 +64,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 617
+## Fixed: 618
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -378,6 +378,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [Runs as processes starved their own standbys](lab-starves-its-own-standbys.md)
 - [A router in secure mode went on forwarding to the machine's old address](lan-a-secure-router-keeps-the-old-address.md)
 - [`--data` forgot what a peer was to do on its local network](lan-data-forgets-the-local-network-s-flags.md)
 - [By UPnP, a port was never forwarded again once the machine had a new address](lan-upnp-forwards-to-an-old-address.md)
