@@ -23,6 +23,9 @@ use crate::{Class, Cost, Demand, Job, NodeId, ReplicaId, Role, Span, Time};
 const BACKGROUND_BESIDE_BULK: f32 = 0.3;
 /// Late steps can be played, so after this many batches that spared them a prefill has its usual share of one.
 const MOST_HURRIED: u8 = 4;
+/// If the rows of all waiting steps would take longer than this, as on a peer that has slowed down, their drafts go one a batch.
+/// One batch of them all would pause every session.
+const LONGEST_WITH_ALL_DRAFTS_MS: f32 = 100.0;
 
 type Batch = Vec<(ReplicaId, Job)>;
 
@@ -359,17 +362,24 @@ impl Batcher {
         joins: impl Fn(Span) -> bool,
         batch: &mut Batch,
     ) {
-        let mut shares = self.step_shares(replicas, budget, batch);
+        let waiting = self.scheduler.jobs(Class::Decode).map(|id| &replicas[&id]);
+        let waiting_ms: f32 =
+            waiting.map(|it| budget.cost.rows_ms(it.open.span, it.computed, ready_rows(it))).sum();
+        let takes_all_drafts = waiting_ms <= LONGEST_WITH_ALL_DRAFTS_MS.max(budget.fixed_ms());
+        let mut shares = Self::step_shares(replicas, budget, batch, waiting_ms);
         self.scheduler.serve(Class::Decode, |id| {
             let replica = replicas.get_mut(&id).expect("closed replicas leave the queue");
             if replica.begun > replica.computed || !joins(replica.open.span) {
                 return Turn::Used(0.0);
             }
-            if shares.as_mut().is_some_and(|shares| !shares.take(replica, replica.backlog())) {
+            let committed = replica.inputs.end().saturating_sub(replica.begun);
+            let rows =
+                if takes_all_drafts { replica.backlog() } else { replica.backlog().min(committed.max(1)) };
+            if shares.as_mut().is_some_and(|shares| !shares.take(replica, rows)) {
                 return Turn::Used(0.0);
             }
             replica.queued = None;
-            let job = replica.begin(now, replica.backlog());
+            let job = replica.begin(now, rows);
             self.row_time.all += from_ms(budget.cost.rows_ms(job.span, job.start, job.positions));
             self.row_time.drafts += from_ms(budget.cost.rows_ms(job.span, job.start, job.drafts));
             batch.push((id, job));
@@ -377,14 +387,15 @@ impl Batcher {
         });
     }
 
-    /// What each client has had of `batch`, if there are so many steps that they must be shared out.
-    fn step_shares(&self, replicas: &Replicas, budget: Budget, batch: &Batch) -> Option<StepShares> {
-        let steps = || {
-            let waiting = self.scheduler.jobs(Class::Decode).map(|id| &replicas[&id]);
-            waiting.map(|it| budget.cost.rows_ms(it.open.span, it.computed, ready_rows(it)))
-        };
+    /// What each client has had of `batch`, if the waiting steps would take so long that they must be shared out.
+    fn step_shares(
+        replicas: &Replicas,
+        budget: Budget,
+        batch: &Batch,
+        waiting_ms: f32,
+    ) -> Option<StepShares> {
         let begun = batch.iter().map(|(_, job)| budget.cost.rows_ms(job.span, job.start, job.positions));
-        if steps().chain(begun).sum::<f32>() <= budget.most_steps_ms() {
+        if begun.fold(waiting_ms, |sum, ms| sum + ms) <= budget.most_steps_ms() {
             return None;
         }
         let mut clients = replicas.values().filter(|it| it.lease.is_live()).map(|it| it.client);

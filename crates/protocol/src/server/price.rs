@@ -11,6 +11,11 @@ use crate::{Class, Span, Time};
 
 /// No draft is worth this. It is the price of a peer that has nothing to spare.
 pub(crate) const NOT_FOR_SALE_MS: f32 = 1e6;
+/// The most that a link asks, in idle passes of a step through its peer. A burst of bulk would otherwise stop all its sessions' drafts.
+/// A busy chain's trip is about three of each hop's, so at this price an ordinary session still sends its surest.
+const MOST_PASSES: f32 = 10.0;
+/// What a link asks while its copies fall behind. Only sessions that are well behind the others can pay that.
+const PASSES_WHILE_BEHIND: f32 = 110.0;
 /// A step waits for half a batch, and then rides a whole one.
 const BATCHES_PER_STEP: f32 = 1.5;
 /// A waiting repair counts as so many steps, and a prefill as so many: each holds a whole session up for all of its rows.
@@ -75,7 +80,6 @@ impl Server {
             || self.admission.has_starving()
             || self.lag.is_busy()
             || self.is_saturated()
-            || self.uplink.budget.is_behind()
         {
             self.out.price = Price { per_block: 0.0, to_send: NOT_FOR_SALE_MS };
             return;
@@ -87,7 +91,12 @@ impl Server {
         let bulk: f32 =
             WEIGHTS.iter().map(|&(class, weight)| weight * self.batcher.waiting(class) as f32).sum();
         let delayed = (BATCHES_PER_STEP * riders).min(others) / time_left + bulk;
-        let to_send = self.out.row_ms() * self.uplink.budget.delayed_rows(riders, others);
+        let pass_ms = f32::from(self.span.len()) * cost.step_ms + self.out.row_ms();
+        let to_send = match self.uplink.budget.is_behind() {
+            true => PASSES_WHILE_BEHIND * pass_ms,
+            false => (self.out.row_ms() * self.uplink.budget.delayed_rows(riders, others))
+                .min(MOST_PASSES * pass_ms),
+        };
         self.out.price = Price { per_block: cost.position_ms * (1.0 + delayed), to_send };
     }
 }

@@ -15,10 +15,10 @@ const LEAST_CHANCE_TO_GO_ON: f32 = 0.2;
 /// A right draft is a row that would have been sent anyway. But it is sent sooner, so it pays this share of the price.
 const PRICE_OF_HASTE: f32 = 0.1;
 /// It is the slowest sessions that count. Each bids its tokens' time, relative to the others', to this power, and within this range.
-const BID_POWER: i32 = 16;
-const BIDS: std::ops::RangeInclusive<f32> = 1.0 / 16.0..=64.0;
+const BID_POWER: i32 = 48;
+const BIDS: std::ops::RangeInclusive<f32> = 1.0 / 16.0..=256.0;
 /// A young session is taken to have had so many tokens already, at the pace of the others.
-const PRIOR_TOKENS: f32 = 100.0;
+const PRIOR_TOKENS: f32 = 50.0;
 
 pub(super) struct Drafting {
     guesses: Guesses,
