@@ -2,6 +2,7 @@
 
 mod answer_format;
 mod call_format;
+mod effort;
 pub(crate) mod harmony;
 mod jinja;
 mod json;
@@ -35,6 +36,7 @@ pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
 use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
+pub(crate) use reader::PYTHON_WORDS;
 pub use reader::{AnswerReader, CallPiece, Parts};
 use results::number_calls;
 pub use template::ChatTemplate;
@@ -225,6 +227,7 @@ impl Chat {
         let renderer = Renderer {
             chat: self,
             template,
+            variables: effort::fitted_variables(self, template),
             thoughts,
             calls: calls.as_ref().or(of_harmony.as_ref()),
             stem: layout::stem_of_marks(self),
