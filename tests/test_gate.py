@@ -184,12 +184,12 @@ def test_a_count_falls_on_five_seeds_and_never_rises():
     assert [worst(1, 7, 0, 0), worst(1, 7, 0, 0, 2), worst(1, 30, 0, 0, 2)] == [20, 7, 20]
 
 
-def test_a_scenario_leaves_the_list_once_it_is_clean_on_ten_seeds():
-    clean = [run("herd", seed) for seed in range(1, 10)]
-    assert rules.tightened(RECORDED, clean).breakers["herd"].worst == 0
-    assert rules.tightened(RECORDED, [*clean, run("herd", 10, long_wait=1)]).breakers["herd"].worst == 1
-    assert rules.tightened(RECORDED, [*clean, run("herd", 10)]).breakers == {}
-    assert "scripts/gate herd:real:1-10 --record" in judged(*clean).gains[0]
+def test_a_scenario_leaves_the_list_once_it_is_clean_on_five_seeds():
+    clean = [run("herd", seed) for seed in range(1, 6)]
+    assert rules.tightened(RECORDED, clean[:4]).breakers == RECORDED.breakers
+    assert rules.tightened(RECORDED, [*clean, run("herd", 6, long_wait=1)]).breakers["herd"].worst == 1
+    assert rules.tightened(RECORDED, clean).breakers == {}
+    assert "scripts/gate herd herd:real:1-5 --record" in judged(*clean).gains[0]
 
 
 def test_the_best_pace_only_falls():
@@ -473,5 +473,5 @@ def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository
     assert gate("echo {}; exit 1", "smoke:real:1").returncode == 1, "it says that it broke a promise, but not which"
     assert "panicked" in gate("echo panicked >&2; exit 101", "smoke:real:1").stdout
 
-    assert gate(breaking("none"), "herd:real:1-10", "--record").returncode == 0
+    assert gate(breaking("none"), "herd:real:1-5", "--record").returncode == 0
     assert (root / records.BREAKERS).read_text() == "# A comment.\n"

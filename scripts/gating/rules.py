@@ -16,8 +16,7 @@ MOST_BY_CHANCE = 5
 # recorded one, and this much more, which is two or three sessions of a small run.
 REFUSED_TIMES, REFUSED_MORE = 1.25, 0.02
 FURTHER_SEEDS = range(101, 111)
-SEEDS_TO_LOWER = range(1, 6)
-SEEDS_TO_LEAVE = range(1, 11)
+SEEDS_TO_RECORD = range(1, 6)
 
 
 @dataclass(frozen=True)
@@ -163,11 +162,10 @@ def tightened(recorded, results):
     for name, breaker in recorded.breakers.items():
         runs = [result for result in results if result.job.scenario == name and not result.error]
         seeds = {result.job.seed for result in runs if result.job.variant == "real"}
-        worst = max((result.broken for result in runs), default=0)
-        if seeds >= set(SEEDS_TO_LOWER):
-            breaker = _lowered(breaker, runs)
-        if worst or not seeds >= set(SEEDS_TO_LEAVE):
+        if not seeds >= set(SEEDS_TO_RECORD):
             breakers[name] = breaker
+        elif any(result.broken for result in runs):
+            breakers[name] = _lowered(breaker, runs)
     reached = {mean.name: now for mean in MEANS if (now := mean.of(results)) is not None}
     return Records(breakers, {name: min(best, reached.get(name, best)) for name, best in recorded.best.items()})
 
@@ -186,9 +184,9 @@ def _gains(recorded, results):
     for name, breaker in recorded.breakers.items():
         counts = [result.broken for result in results if result.job.scenario == name and not result.error]
         if counts and not any(counts):
-            yield f"{name} was clean. To take it off the list: scripts/gate {name}:real:1-10 --record"
+            yield f"{name} was clean. To take it off the list: scripts/gate {name} {name}:real:1-5 --record"
         elif counts and 2 * max(counts) <= breaker.worst:
-            yield f"{name} broke at most {max(counts)}, of a recorded {breaker.worst}. To lower that: scripts/gate {name}:real:1-5 --record"
+            yield f"{name} broke at most {max(counts)}, of a recorded {breaker.worst}. To lower that: scripts/gate {name} {name}:real:1-5 --record"
     for mean in MEANS:
         if (now := mean.of(results)) is not None and now < recorded.best[mean.name]:
             yield f"{mean.name} is {now} ms, from {recorded.best[mean.name]}. To keep that: scripts/gate {mean.scenario} --record"
