@@ -291,4 +291,4 @@ def test_this_projects_key_covers_the_simulator_and_all_below_it_and_no_more():
     files = {os.path.relpath(path, ROOT / "crates") for path in sources.read(ROOT).files}
     below = [f"{crate}/src/lib.rs" for crate in ["lab", "protocol", "net", "model", "kernels", "disk"]]
     assert files >= {*below, "relay/src/main.rs", "relay/src/lab/run.rs", "relay/src/output.rs"}
-    assert [name for name in files if re.match(r"gateway/|gpu/|\w+/tests/|\.\./docs/|relay/src/gateway", name)] == []
+    assert [name for name in files if re.match(r"gateway/|gpu/|\w+/tests/|\.\./docs/|relay/src/(gateway|swarm)", name)] == []

@@ -1,6 +1,6 @@
 """All that decides what a checkout's simulator computes, found without building it.
 
-The digest is the same in any folder. It leaves out the docs, the tests, the gateway, the GPU and the other commands.
+The digest is the same in any folder. It has the simulator's crate, all that `cargo tree` shows below it, and the command that starts it.
 """
 
 import hashlib
@@ -17,13 +17,14 @@ from typing import TypeVar
 Item = TypeVar("Item")
 
 COMMANDS, SIMULATOR = "relay", "relay-lab"
+# They read a job's arguments, and print its scores.
+COMMAND_FILES = ["main.rs", "lab", "output.rs"]
 # What Cargo, rustc and the C compiler read, but for where and how fast they work.
 BUILD_VARIABLE = re.compile(
     r"RUSTC.*|.*RUSTFLAGS|CARGO_PROFILE_RELEASE_.*|CARGO_(BUILD|TARGET)_(?!JOBS$|(\w+_)?DIR$).*|(\w+_)?(CC|CFLAGS)(_.*)?"
 )
 BUILD_TABLES = ["build", "env", "profile", "target"]
 INCLUDED_FILE = re.compile(r'(?:include(?:_str|_bytes)?!\(\s*|#\[path = )"([^"]+)"')
-PATH_IN_CRATE = re.compile(r"\b(?:(?:crate|super)::)+(\w+|\{[^;]*)")
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ def read(root: Path) -> Sources:
     packages = _packages(root)
     folders = {line.split()[0]: Path(found[1]) for line in packages if (found := re.search(r" \((/.*)\) \[", line))}
     manifests = [root / "Cargo.toml", *(folder / "Cargo.toml" for folder in folders.values())]
-    own = [_lab_command(folder) if name == COMMANDS else _files(folder / "src") for name, folder in folders.items()]
+    own = [_files(folder / "src" / part) for name, folder in folders.items() for part in (COMMAND_FILES if name == COMMANDS else [""])]
     scripts = [_files(folder / "build.rs") for folder in folders.values()]
     code = _reachable((path for paths in own + scripts for path in paths), _included_by)
     configs = _cargo_configs(root)
@@ -63,7 +64,7 @@ def read(root: Path) -> Sources:
 
 
 def _packages(root: Path) -> set[str]:
-    """The simulator's, and the commands' own libraries, each with its version, its source and its features in `relay`."""
+    """The commands, the simulator and all below it, each with its version, its source and its features in `relay`."""
     flags = ["--locked", "--package", COMMANDS, "--edges", "normal,build", "--prefix", "depth", "--color", "never"]
     needs: dict[str, set[str]] = {}
     trail: list[str] = []
@@ -71,23 +72,9 @@ def _packages(root: Path) -> set[str]:
         depth, package = line.removesuffix(" (*)").split(" ", 1)
         trail[int(depth) :] = [package]
         needs.setdefault(package, set())
-        is_another_commands = depth == "1" and " (/" in package and package.split()[0] != SIMULATOR
-        if len(trail) > 1 and not is_another_commands:
+        if len(trail) > 2 or package.split()[0] == SIMULATOR:
             needs[trail[-2]].add(package)
     return _reachable(trail[:1], needs.__getitem__)
-
-
-def _lab_command(crate: Path) -> list[Path]:
-    """`main.rs`, the module of `relay lab`, and each module that this leads to."""
-
-    def files_of(module: str) -> list[Path]:
-        return _files(crate / "src" / module) + _files(crate / "src" / f"{module}.rs")
-
-    def named_by(module: str) -> Iterator[str]:
-        for path in files_of(module):
-            yield from re.findall(r"\w+", " ".join(PATH_IN_CRATE.findall(path.read_text(errors="replace"))))
-
-    return [path for module in {"main"} | _reachable(["lab"], named_by) for path in files_of(module)]
 
 
 def _included_by(path: Path) -> Iterator[Path]:
