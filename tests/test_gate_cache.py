@@ -121,7 +121,7 @@ def test_a_change_to_the_gateway_another_command_the_docs_or_the_tests_runs_and_
     clone.run("cargo", "generate-lockfile").check_returncode()
     clone.environment |= {"CI": "true", "CARGO_BUILD_JOBS": "1"}
     assert clone.reused() == 2
-    assert not (clone.root / "target/release").exists()
+    assert not (clone.root / "target/gate").exists()
 
 
 @pytest.mark.parametrize(
@@ -259,7 +259,8 @@ def test_a_commit_is_built_apart_for_a_comparison_and_shares_its_results_with_a_
     gate = clone.gate("--against", "HEAD")
     assert "FAILED: lan:real:1 is worse than its base in broken" in gate.stdout, gate.stderr
     assert "reused 2 of 20" in gate.stderr
-    assert '"false_routes":9' in clone.run("target/release/relay").stdout
+    assert '"false_routes":9' in clone.run(*clone.root.glob("target/gate/*/release/relay")).stdout
+    assert not (clone.root / "target/release").exists()
     assert clone.gate("--against", "no-such-branch").returncode == 2
 
 

@@ -10,6 +10,8 @@ from . import sources
 
 # Saving a file sets its `mtime` and its `ctime` within this time of each other.
 SAVING_NS = 1_000_000_000
+# It changes no history: see journal/landing.md. Cargo leaves it out if RUSTFLAGS is set.
+THIS_CPU = "-Ctarget-cpu=native"
 
 
 class Simulator:
@@ -24,7 +26,9 @@ class Simulator:
             self.identity = sources.digest_of(self._copy.read_bytes())
             return
         workspace = json.loads(sources.output(root, "cargo", "metadata", "--no-deps", "--format-version=1"))
-        self._target = Path(workspace["target_directory"])
+        # Such a build may not start on another CPU, so nobody must come across it in target/release, or in a copied target folder.
+        cpu = sources.digest_of(sources.output(root, "rustc", "--print=cfg", THIS_CPU))
+        self._target = Path(workspace["target_directory"], "gate", cpu[:8])
         if commit:
             self._root, self._target = _unpack(root, commit, Path(self._folder.name).resolve()), self._target / "against"
         self._sources = sources.read(self._root)
@@ -57,7 +61,8 @@ class Simulator:
             settled.write_text(doubts)
 
     def _in_release(self, *arguments: str) -> str:
-        return sources.output(self._root, "env", f"CARGO_TARGET_DIR={self._target}", "cargo", *arguments, "--release", "--locked")
+        flags = ["--release", "--locked", f"--config=build.rustflags=['{THIS_CPU}']"]
+        return sources.output(self._root, "env", f"CARGO_TARGET_DIR={self._target}", "cargo", *arguments, *flags)
 
 
 def _unpack(repository: Path, commit: str, folder: Path) -> Path:
