@@ -65,9 +65,9 @@ def test_only_the_quick_lane_leaves_jobs_out_and_only_the_long_one_the_tests(run
 @pytest.mark.parametrize(
     "mask, quota, named, division",
     [
-        (range(32), 32, "", (range(24, 32), range(24))),
-        (range(8, 16), 8, "", (range(14, 16), range(8, 14))),
-        (range(96), 32, "", (range(24, 32), range(24))),
+        (range(32), 32, "", (range(16, 32), range(16))),
+        (range(8, 16), 8, "", (range(12, 16), range(8, 12))),
+        (range(96), 32, "", (range(16, 32), range(16))),
         (range(7), 7, "", None),
         (range(32), 32, "0-1", (range(2), range(2, 32))),
         (range(24), 24, "24-31", (range(24, 32), range(24))),

@@ -10,9 +10,8 @@ from dataclasses import dataclass
 from gating import machine, plan
 
 VARIABLE = "REAL_CLOCK_CORES"
-# The tests on real clocks mostly wait. With a quarter of the cores, they end at about the same time as the deterministic ones.
-CORES_A_REAL_CLOCK_CORE = 4
-FEWEST_FOR_REAL_CLOCKS = 2
+# The tests on real clocks get half, and leave most of that idle. Their bursts filled a quarter: see journal/landing.md.
+FEWEST_FOR_REAL_CLOCKS = 4
 
 
 @dataclass(frozen=True)
@@ -29,7 +28,7 @@ def divide() -> Division | None:
         except ValueError:
             sys.exit(f"{VARIABLE} is `{named}`, and must name cores as in 24-31 or 2,6-7")
     else:
-        count = len(usable) // CORES_A_REAL_CLOCK_CORE
+        count = len(usable) // 2
         real_clocks = usable[-count:] if count >= FEWEST_FOR_REAL_CLOCKS else []
     rest = [core for core in usable if core not in real_clocks]
     return Division(real_clocks, rest) if real_clocks and rest else None

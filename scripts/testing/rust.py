@@ -22,6 +22,8 @@ DETERMINISTIC = [
     "protocol/src/lib.rs",
     "protocol/tests/strangers/main.rs",
     "relay/tests/lab.rs",
+    "fuzz/tests/corpora.rs",
+    "fuzz/src/lib.rs",
     "emulator/src/lib.rs",
     "kernels/tests/kernels.rs",
     "lab/tests/scenario.rs",
