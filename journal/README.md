@@ -146,6 +146,7 @@ Read these first, in this order.
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
 | [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
+| [landing](landing.md) | a queue that halves its way to a culprit; the tests on real clocks get cores of their own |
 
 ## Records
 
