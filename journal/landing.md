@@ -26,6 +26,10 @@ These are counts, and only the last was built. Each failure is printed with the 
 - The long lane names its culprit, and reverts nothing. Git would take a reverted branch for merged when it came back.
 - `scripts/list-bugs` runs after every merge, and not only after a conflict. Two branches that each add a bug change the count alike, and merge into a wrong one.
 
+**What went wrong in use.** After a build had been interrupted, the next one failed to link, on symbols of rustc's own (`undefined hidden symbol: anon…llvm…`). The halving
+built the base without fault, and sent back a branch. That points to the incremental cache, so the queue now builds without one. That lane also
+waited eleven minutes for the gate after its tests had failed, and now ends it. And in one of twenty runs the loop missed its SIGTERM, while its main thread waited without a limit.
+
 ## The cores
 
 All of these are single runs on 32 cores. Eight were kept for the tests on real clocks, and the other 24 had a load of 100 to 370 from other work.

@@ -22,7 +22,7 @@ whole_step() {
 }
 
 or_say_so() {
-    "$@" || { echo "== FAILED, to repeat: ${*@Q}" && return 1; }
+    "$@" || { echo "== FAILED, to repeat:$(printf ' %q' "$@")" && return 1; }
 }
 
 # keep_to CORES: this shell, and all that it starts from now on.

@@ -62,6 +62,15 @@ def test_only_the_quick_lane_leaves_jobs_out_and_only_the_long_one_the_tests(run
     assert lane != "long" or cores_of("gate") == [OURS[:1]]
 
 
+def test_the_quick_lane_does_not_wait_for_the_gate_once_the_tests_have_failed(run, tmp_path):
+    (tmp_path / "scripts/gate").write_text(
+        "import pathlib, signal, sys, time; signal.signal(15, lambda *_: sys.exit(143)); pathlib.Path('ran').touch(); time.sleep(60); print('late')"
+    )
+    (tmp_path / "scripts/test").write_text("until [ -f ran ]; do sleep 0.1; done; exit 1")
+    said, _ = run(".ci/run quick", str(OURS[-1]), "test")
+    assert "late" not in said
+
+
 @pytest.mark.parametrize(
     "mask, quota, named, division",
     [

@@ -165,6 +165,7 @@ def test_the_quick_lane_goes_on_beside_the_long_one_and_both_end_with_the_loop(t
             until(lambda: "b" in toy.merged("checked"))
         finally:
             loop.terminate()
+        assert loop.wait(60) == 1
     assert not toy.merged("main")
     until(lambda: not Path("/proc", (tmp_path / "pid").read_text().strip(), "cwd").exists())
 

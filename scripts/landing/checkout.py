@@ -66,7 +66,8 @@ class Checkout:
         with log.open("a") as file:
             print(f"$ {command}", file=file, flush=True)
             # Tests send signals, which a loop under `nohup` would hand down as ignored.
-            shell = ["env", "--default-signal", "bash", "-c", command]
+            # And a damaged incremental cache fails a build that is sound: see journal/landing.md.
+            shell = ["env", "--default-signal", "CARGO_INCREMENTAL=0", "bash", "-c", command]
             self._running = subprocess.Popen(shell, cwd=self.path, stdin=subprocess.DEVNULL, stdout=file, stderr=file, process_group=0)
         if self._is_interrupted:
             self.interrupt()
