@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 59
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -34,7 +34,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [K20. A dispute that nobody can decide is still replayed, and may be called a repair](k20-an-undecided-dispute-is-replayed.md)
+- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
 - [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
@@ -61,6 +61,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
+- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 

@@ -18,6 +18,7 @@ use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::Reachability;
 use crate::session::{Choice, Command, RECEIPT_EVERY, SteeredEvent, Ticket};
 use crate::strangers::{Outcome, Provisional, Strangers};
+use crate::weights::OwnAnswers;
 use crate::{NetError, NodeOptions, Session, Steered, behaviour};
 
 /// A session whose reader is this far behind is held until it catches up, which bounds its queue.
@@ -53,7 +54,9 @@ impl Client {
         // It may have the options of a founder on its machine.
         let options = NodeOptions { has_founded: false, ..options };
         let (id, model) = (options.identity.id(), options.model.clone());
-        let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
+        let machine = relay_protocol::Client::new(options.config())
+            .beside(options.companion)
+            .judging_by(Arc::new(OwnAnswers::new(&options)));
         let drafting = Drafting::new(options.drafter.clone());
         let node = Node::new(
             machine,

@@ -24,6 +24,8 @@ pub struct Strategy {
     pub gossip: bool,
     /// Peers interrupt a batch for a step that has just missed it, and compute standbys in idle time.
     pub interruptions: bool,
+    /// Where holders differ in the known-answer test and no third decides, a client computes the block itself.
+    pub true_answers: bool,
 }
 
 impl Default for Strategy {
@@ -38,6 +40,7 @@ impl Default for Strategy {
             shard_size: 1024,
             gossip: true,
             interruptions: true,
+            true_answers: true,
         }
     }
 }

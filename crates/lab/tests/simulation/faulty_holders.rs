@@ -3,19 +3,23 @@
 use relay_lab::fuzz::{Options, trial};
 use relay_lab::history::{End, Ms, Session};
 use relay_lab::scenario::Fault;
-use relay_lab::sim::Tap;
+use relay_lab::sim::{Simulation, Tap};
 use relay_lab::world::Node;
 use relay_protocol::{Request, Strategy, Verify};
 
 use crate::story::Story;
 
 const BACK: [u16; 2] = [4, 8];
+
+/// How requests are verified, the peers, and whether the client can compute a block itself.
+type Swarm = (Verify, &'static [[u16; 2]], bool);
+
 /// A private swarm, and a public one with one chain and with two.
-const SWARMS: [(Verify, &[[u16; 2]]); 3] = [
-    (Verify::Off, &[[0, 4], BACK]),
-    (Verify::WherePossible, &[[0, 4], BACK]),
-    (Verify::WherePossible, &[[0, 4], [0, 4], BACK]),
-];
+fn swarms(true_answers: &[bool]) -> impl Iterator<Item = Swarm> {
+    let (one, two): (&[_], &[_]) = (&[[0, 4], BACK], &[[0, 4], [0, 4], BACK]);
+    let kinds = [(Verify::Off, one), (Verify::WherePossible, one), (Verify::WherePossible, two)];
+    true_answers.iter().flat_map(move |&has_them| kinds.map(|(verify, pins)| (verify, pins, has_them)))
+}
 
 /// How each request in turn is verified.
 struct Asks(std::vec::IntoIter<Verify>);
@@ -26,17 +30,23 @@ impl Tap for Asks {
     }
 }
 
-/// The client makes one of these requests every 30 s. The holder of [`BACK`] lies for so long, from the twentieth token on.
-fn spoilt(pins: &[[u16; 2]], asks: &[Verify], for_s: f64) -> (Story, Node) {
+/// The client makes one of these requests every 30 s. Gives the holder of [`BACK`] too, once that has served twenty tokens.
+fn under_way((_, pins, true_answers): Swarm, asks: &[Verify]) -> (Story, Node) {
     let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", 30 * nth);
     let events = format!("events=[{}]", Vec::from_iter((0..asks.len()).map(ask)).join(","));
     let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
     let mut settings = vec!["expect={ verified = true }", "load.output_tokens=[2000, 2000]", &events];
     settings.extend(caches.iter().map(String::as_str));
-    let story = Story::unstarted(Strategy::default(), pins, &settings);
+    let story = Story::unstarted(Strategy { true_answers, ..Strategy::default() }, pins, &settings);
     let mut story = story.tapped(Asks(Vec::from(asks).into_iter())).started();
     story.run_until_delivered(20);
-    let faulty = story.server_of(BACK[0]);
+    let first = story.server_of(BACK[0]);
+    (story, first)
+}
+
+/// The same, and that holder then lies for so long.
+fn spoilt(swarm: Swarm, asks: &[Verify], for_s: f64) -> (Story, Node) {
+    let (mut story, faulty) = under_way(swarm, asks);
     story.simulation.strike(faulty, Fault::Lie { for_s });
     story.run_until_delivered(40);
     (story, faulty)
@@ -65,8 +75,8 @@ fn is_soon_distrusted(session: &Session) {
 
 #[test]
 fn an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder() {
-    for (verify, pins) in SWARMS {
-        let (mut story, faulty) = spoilt(pins, &[verify], 1000.0);
+    for swarm @ (verify, ..) in swarms(&[false, true]) {
+        let (mut story, faulty) = spoilt(swarm, &[verify], 1000.0);
         join(&mut story, 1, faulty);
         story.simulation.strike(faulty, Fault::Freeze { for_s: 3.0 });
         story.simulation.run_for(30.0);
@@ -76,8 +86,8 @@ fn an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder() 
 
 #[test]
 fn an_answer_takes_no_more_tokens_from_a_holder_that_another_request_has_caught() {
-    for (verify, pins) in SWARMS {
-        let (mut story, faulty) = spoilt(pins, &[verify, Verify::WherePossible], 1000.0);
+    for swarm @ (verify, ..) in swarms(&[false, true]) {
+        let (mut story, faulty) = spoilt(swarm, &[verify, Verify::WherePossible], 1000.0);
         join(&mut story, 2, faulty);
         story.simulation.run_for(50.0);
         let [first, second] = &story.judge().0.sessions[..] else { panic!() };
@@ -89,8 +99,8 @@ fn an_answer_takes_no_more_tokens_from_a_holder_that_another_request_has_caught(
 
 #[test]
 fn a_convicted_holder_serves_no_later_request_until_it_passes_the_test() {
-    for (verify, pins) in SWARMS {
-        let (mut story, faulty) = spoilt(pins, &[verify; 4], 70.0);
+    for swarm @ (verify, ..) in swarms(&[false, true]) {
+        let (mut story, faulty) = spoilt(swarm, &[verify; 4], 70.0);
         let honest = join(&mut story, 2, faulty);
         story.simulation.strike(faulty, Fault::Freeze { for_s: 3.0 });
         story.simulation.run_for(15.0);
@@ -101,6 +111,42 @@ fn a_convicted_holder_serves_no_later_request_until_it_passes_the_test() {
         let error = sessions[1].error.as_deref().unwrap_or_default();
         assert!(sessions[1].tokens.is_empty() && error.contains("holder of blocks 4..8"), "{error}");
         assert_eq!(sessions[3].end, End::Done, "{:?}", sessions[3].error);
+    }
+}
+
+/// Adds a holder of [`BACK`] that lies from its start.
+fn join_faulty(story: &mut Story, first: Node) -> Node {
+    story.add_peer(BACK);
+    let newcomer =
+        |simulation: &Simulation| simulation.director().holders_of(BACK[0]).find(|&it| it != first);
+    story.simulation.run_until(|simulation| newcomer(simulation).is_some());
+    let faulty = newcomer(&story.simulation).unwrap();
+    story.simulation.strike(faulty, Fault::Lie { for_s: 1000.0 });
+    faulty
+}
+
+#[test]
+fn a_faulty_newcomer_ends_no_right_answer_whose_client_can_compute_the_block() {
+    for swarm in swarms(&[true]) {
+        let (mut story, first) = under_way(swarm, &[swarm.0]);
+        join_faulty(&mut story, first);
+        story.simulation.run_for(35.0);
+        story.simulation.strike(first, Fault::Freeze { for_s: 3.0 });
+        assert_eq!(story.ends_well().liars.len(), 1);
+    }
+}
+
+#[test]
+fn nor_does_it_get_requests_refused_while_it_stays_or_after_it_has_left() {
+    for swarm in swarms(&[true]) {
+        let (mut story, first) = under_way(swarm, &[swarm.0, Verify::WherePossible, Verify::WherePossible]);
+        let faulty = join_faulty(&mut story, first);
+        story.simulation.run_for(50.0);
+        story.simulation.strike(faulty, Fault::Leave);
+        story.simulation.run_for(15.0);
+        let sessions = story.judge().0.sessions;
+        assert!(sessions.iter().any(|it| !it.liars.is_empty()), "it has never been met");
+        assert_eq!(Vec::from_iter(sessions.iter().map(|it| it.end)), [End::Done; 3]);
     }
 }
 

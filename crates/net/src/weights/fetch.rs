@@ -59,6 +59,14 @@ pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {
     Ok(options.model.load_ends()?)
 }
 
+/// Fetches what a client needs to compute one block, if it is not on this machine.
+pub(super) async fn fetch_block(options: &NodeOptions, block: u16) -> Result<(), NetError> {
+    if let Some(fetcher) = Fetcher::new(options, None) {
+        fetcher.fetch(fetcher.checkpoint().parts_for(block..block + 1), CLIENT_ROUNDS).await?;
+    }
+    Ok(())
+}
+
 #[derive(Clone)]
 pub struct Fetcher {
     node: NodeOptions,

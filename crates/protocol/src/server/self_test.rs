@@ -4,13 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use relay_model::{PAGE_POSITIONS, question};
-use xxhash_rust::xxh3::xxh3_64;
+use relay_model::PAGE_POSITIONS;
 
-use crate::{challenge, *};
+pub(super) use crate::known_answer::POSITIONS;
+use crate::{challenge, known_answer, *};
 
-/// The second position attends to the first, so every weight has a part in the answer.
-pub(super) const POSITIONS: u32 = 2;
 /// One run answers all who have asked. The rest after it is this many times its own length, at least.
 const REST_PER_RUN: u32 = 9;
 /// An unasked run is followed by a rest this many times its length, at least.
@@ -98,12 +96,8 @@ impl SelfTest {
                 jobs.extend(span.blocks().map(|block| job(nth, block, input.clone())));
             }
         } else {
-            let input = |block| match block {
-                0 => (0..POSITIONS).map(|token| token as f32).collect(),
-                _ => question(count).collect(),
-            };
             askers = std::mem::take(&mut self.waiting);
-            jobs = span.blocks().map(|block| job(0, block, input(block))).collect();
+            jobs = span.blocks().map(|block| job(0, block, known_answer::input(block, width))).collect();
         }
         self.running = Some(Run { askers, is_of_challenges, began: now });
         jobs
@@ -122,7 +116,7 @@ impl SelfTest {
             false => (&mut self.rested, 1),
         };
         *rested = now + SELF_TEST_REST.max(took * REST_PER_RUN);
-        let hashes: Vec<u64> = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
+        let hashes: Vec<u64> = jobs.iter().map(|job| known_answer::answer(&job.values)).collect();
         let answers = |((asker, stamp), hashes): (_, &[u64])| {
             (asker, Message::Answers { stamp, first: jobs[0].span.start, hashes: hashes.to_vec() })
         };

@@ -32,10 +32,10 @@ fn liars_by_default() -> Options {
     Options { liars: true, where_possible: true, ..Options::default() }
 }
 
-// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
+// Known issue: journal/bugs/verifying-three-hops-on-one-successor.md
 #[test]
 #[should_panic(expected = "shows Stuck")]
-fn tokens_that_the_only_holder_contradicts_are_not_replayed_over_and_over() {
+fn an_answer_whose_successor_has_three_of_its_hops_goes_on() {
     never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
 }
 

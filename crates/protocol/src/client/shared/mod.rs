@@ -21,6 +21,7 @@ use super::budget::Budget;
 use super::coverage::Coverage;
 use super::news_limit::NewsLimit;
 use super::prefix_cache::PrefixCache;
+use super::verify::referee::Referee;
 use super::verify::{Census, Reputation};
 use crate::feed::OVERDUE_STEPS;
 use crate::health::{CostModel, EventLoopLag, FailureDetector, SlowStart, herd_size};
@@ -53,6 +54,7 @@ pub(super) struct Shared {
     pub coverage: Coverage,
     pub census: Census,
     pub reputation: Reputation,
+    pub referee: Referee,
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
     pub answer_lengths: AnswerLengths,
@@ -96,6 +98,7 @@ impl Shared {
             coverage: Coverage::default(),
             census: Census::default(),
             reputation: Reputation::default(),
+            referee: Referee::default(),
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::new(config.position_bytes),
             answer_lengths: AnswerLengths::default(),

@@ -21,14 +21,17 @@ impl Verifier {
         if self.liars.len() < known {
             self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
         }
-        for liar in Vec::from_iter(shared.reputation.convicted().filter(|it| !self.liars.contains_key(it))) {
+        let is_news = |peer: &NodeId| {
+            self.liars.get(peer).is_none_or(|&had_a_part| !had_a_part && caught.contains(peer))
+        };
+        for liar in Vec::from_iter(shared.reputation.convicted().filter(is_news)) {
             let has_a_part = caught.contains(&liar) || self.has_used(liar);
             self.liars.insert(liar, has_a_part);
             if has_a_part {
                 self.drop_liar(now, shared, progress, liar);
             }
         }
-        if self.sides.iter().any(|side| side.pipeline.meets_a_shortage()) {
+        if self.meets_a_shortage() || self.has_unverified_blocks() {
             reputation::retest(now, shared);
         }
     }

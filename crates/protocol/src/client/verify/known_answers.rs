@@ -5,13 +5,14 @@
 //! that lies only when it pleases.
 //!
 //! Where holders differ and no other is left to ask, the answer decides on which two holders last agreed, in any of the client's sessions
-//! that then had a verified token.
+//! that then had a verified token. Failing that, the [client decides](super::referee).
 
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use super::referee;
 use crate::client::shared::Shared;
 use crate::random::Mechanism;
 use crate::{Advert, Message, NodeId, Span, Time};
@@ -169,15 +170,28 @@ impl KnownAnswers {
                     let unasked = holders.filter(|advert| !self.takers.contains_key(&advert.contact.id));
                     if let Some(advert) = unasked.choose(shared.random.of(Mechanism::Exams)).cloned() {
                         self.hand_out(now, shared, &advert);
-                    } else if opinions > 1
-                        && let Some(&agreed) = shared.reputation.agreed_answers.get(&block)
-                    {
-                        self.failed.extend(self.blocks[usize::from(block)].settle(agreed));
+                    } else if opinions > 1 {
+                        self.break_tie(now, shared, block);
                     }
                 }
             }
+            referee::decide(now, shared);
         }
         self.next_look
+    }
+
+    fn break_tie(&mut self, now: Time, shared: &mut Shared, block: u16) {
+        let (answer, reputation) = (&mut self.blocks[usize::from(block)], &shared.reputation);
+        let Answer::Open(said) = answer.clone() else { return };
+        let own = reputation.true_answers.get(&block);
+        if let Some(&right) = own.or(reputation.agreed_answers.get(&block)) {
+            self.failed.extend(answer.settle(right));
+        }
+        let is_open = matches!(answer, Answer::Open(_))
+            && said.iter().filter(|it| !reputation.is_convicted(it.0)).count() > 1;
+        if is_open || own.is_some() {
+            shared.referee.on_split(now, block, said);
+        }
     }
 
     fn hand_out(&mut self, now: Time, shared: &mut Shared, advert: &Advert) {

@@ -12,7 +12,7 @@ use crate::client::shared::Shared;
 use crate::limits::ADVERT_LIFETIME;
 use crate::{Message, NodeId, Time};
 
-/// While a session waits for holders, a convicted peer takes the test again this often.
+/// While a session lacks holders or room, a convicted peer takes the test again this often.
 const RETEST: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -23,11 +23,15 @@ pub(in crate::client) struct Reputation {
     pub(super) disputants: Disputants,
     /// The last answer to each block's known-answer test that two holders gave.
     pub(super) agreed_answers: FxHashMap<u16, u64>,
+    /// Those that the client has worked out itself, and that a holder has given too.
+    pub(super) true_answers: FxHashMap<u16, u64>,
 }
 
 struct Conviction {
     /// The answers to the test that were known when the peer was convicted, by block.
     known: FxHashMap<u16, u64>,
+    /// The client has computed the answer that the peer got wrong, so no two strangers can have framed it.
+    is_proven: bool,
     /// When the peer last failed the test.
     failed: Time,
     /// When it was last given the test.
@@ -37,6 +41,10 @@ struct Conviction {
 impl Reputation {
     pub fn is_convicted(&self, peer: NodeId) -> bool {
         self.convicted.contains_key(&peer)
+    }
+
+    pub(super) fn is_proven(&self, peer: NodeId) -> bool {
+        self.convicted.get(&peer).is_some_and(|it| it.is_proven)
     }
 
     pub(super) fn convicted(&self) -> impl Iterator<Item = NodeId> {
@@ -66,7 +74,8 @@ impl Reputation {
 
     pub(super) fn convict(&mut self, now: Time, peer: NodeId, known: FxHashMap<u16, u64>) {
         self.disputed.insert(peer, (now, true));
-        self.convicted.insert(peer, Conviction { known, failed: now, asked: now });
+        self.convicted
+            .insert(peer, Conviction { known, is_proven: self.is_proven(peer), failed: now, asked: now });
         if self.convicted.len() > MOST_DISPUTANTS
             && let Some((_, oldest)) = self.convicted.iter().map(|(&peer, it)| (it.failed, peer)).min()
         {
@@ -74,11 +83,18 @@ impl Reputation {
         }
     }
 
+    /// Convicts a peer whose answer is not the client's own.
+    pub(super) fn prove_wrong(&mut self, now: Time, peer: NodeId) {
+        self.convict(now, peer, FxHashMap::default());
+        self.convicted.entry(peer).and_modify(|it| it.is_proven = true);
+    }
+
     /// Takes a peer's answers, for the blocks from `first` on. A convict is let off if it was `asked` after its conviction, and all
     /// are right that can be marked. Silence lets nobody off.
     pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
         let Some(conviction) = self.convicted.get_mut(&peer).filter(|it| asked > it.failed) else { return };
-        let right = |block| self.agreed_answers.get(&block).or(conviction.known.get(&block)).copied();
+        let sources = [&self.true_answers, &self.agreed_answers, &conviction.known];
+        let right = |block| sources.iter().find_map(|it| it.get(&block).copied());
         let marks = (first..=u16::MAX).zip(hashes).filter_map(|(block, &hash)| Some(right(block)? == hash));
         match marks.reduce(|all, next| all && next) {
             Some(true) => drop(self.convicted.remove(&peer)),
