@@ -14,5 +14,4 @@
 
 **Cost.** Such an answer waits while the second holder is away. If that has left, and has not said within 8 s of the stall that it returns, the answer ends with an error.
 
-**The first test's judge asks too much.** It also wants a new request served while that answer runs, and gets `busy`, as it does with no restart. The answer claims 3,399 of the 4,096 positions on both holders of each block,
-and each of two holders [keeps half for repairs](../../docs/LIMITS.md). So that refusal is the promised one. The answer itself waits 3.8 s.
+Such an answer also [kept all new requests out](admission-a-reserve-for-an-answer-beyond-repair.md), with or without a restart.

@@ -51,6 +51,37 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     }
 }
 
+/// No reserve could repair the long answer. The short one must have room for both its chains on the holder that a loss leaves.
+#[test]
+fn an_answer_that_two_holders_can_cache_only_once_each_leaves_half_of_the_rest_to_others() {
+    struct SecondPrompt(Option<usize>, usize);
+
+    impl Tap for SecondPrompt {
+        fn request(&mut self, request: &mut Request) {
+            request.trusts_sole_holders = true;
+            if let Some(length) = self.0.replace(self.1) {
+                request.prompt.truncate(length);
+                request.max_tokens = 5;
+            }
+        }
+    }
+
+    let settings = [
+        "expect={ verified = true }",
+        "load.prompt_tokens={ median = 2600, sigma = 0, max = 2600 }",
+        "load.output_tokens=[800, 800]",
+        "events=[{ at_s = 0, do = 'surge', sessions = 1, for_s = 0 }, { at_s = 10, do = 'surge', sessions = 1, for_s = 0 }]",
+        "peers.0.step_ms=20",
+    ];
+    let tokens = [8, 400].map(|length| {
+        let story = Story::unstarted(Strategy::default(), &[FRONT, FRONT, BACK, BACK], &settings);
+        let mut story = story.tapped(SecondPrompt(None, length)).started();
+        story.simulation.run_for(15.0);
+        Vec::from_iter(story.judge().0.sessions.iter().map(|it| it.tokens.len()))
+    });
+    assert_eq!(tokens, [[800, 5], [800, 0]]);
+}
+
 // Known issue: journal/bugs/verifying-one-spare-holder-falls-behind.md
 #[test]
 #[should_panic(expected = "the spare holder was behind")]

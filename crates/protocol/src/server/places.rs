@@ -96,6 +96,10 @@ impl Places {
         Some(room(false)?.max(room(true)?))
     }
 
+    pub fn is_one_of_two(&self, block: u16) -> bool {
+        self.others.iter().filter(|it| it.span.contains(block)).count() == 1
+    }
+
     /// The KV cache of a block's third largest holder, if this peer's is `own`.
     pub fn third_cache(&self, block: u16, own: u64) -> Option<u64> {
         let others = self.others.iter().filter(|it| it.span.contains(block));
