@@ -22,6 +22,10 @@ That replaced the sets of dissenters and of earlier and last unchecked holders, 
 
 ## Convictions
 
+A peer that was paused while two others outvoted its tokens never takes the test, so it is convicted until it has. At first that needed only one of its blocks to have a known answer.
+An independent test on real processes showed the mistake: one wrong weight leaves the other blocks agreed, so the honest holder was convicted on one word, and the faulty one then served alone.
+It now takes two rivals for each block, and a known answer for each.
+
 | a conviction ends | why not |
 | --- | --- |
 | after 5 s, for want of others, as it did within a session | the peer need only ignore the next test |

@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 618
+## Fixed: 620
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -645,6 +645,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
 - [After the client's own cut, a holder that is reached sooner goes unchecked](verifying-a-slow-heal-leaves-a-newcomer-unchecked.md)
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
+- [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
@@ -655,6 +656,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
+- [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)

@@ -114,6 +114,20 @@ fn a_convicted_holder_serves_no_later_request_until_it_passes_the_test() {
     }
 }
 
+#[test]
+fn a_sole_holder_whose_answers_to_the_test_change_is_convicted() {
+    let swarm = swarms(&[true]).last().unwrap();
+    let (mut story, first) = under_way(swarm, &[swarm.0; 2]);
+    // One chain is then ahead when the fault begins, so the two differ.
+    story.strike_server_of(0, Fault::Slow { factor: 50.0, for_s: 3.0 });
+    story.simulation.run_for(1.0);
+    story.simulation.strike(first, Fault::Lie { for_s: 1000.0 });
+    story.simulation.run_for(60.0);
+    let sessions = story.judge().0.sessions;
+    assert_eq!((sessions[0].end, sessions[0].liars.len()), (End::Failed, 1));
+    assert!(sessions[1].tokens.is_empty());
+}
+
 /// Adds a holder of [`BACK`] that lies from its start.
 fn join_faulty(story: &mut Story, first: Node) -> Node {
     story.add_peer(BACK);

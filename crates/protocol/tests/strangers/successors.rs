@@ -161,3 +161,30 @@ fn no_answer_ends_normally_after_a_contradiction_that_nothing_has_settled() {
     let answer = visited(4096, |_, since, it| since.as_secs() >= 3 || ![it.from, it.to].contains(&FIRST));
     assert!(matches!(answer.results.last(), Some(SessionEvent::Failed(_))), "it has ended normally");
 }
+
+#[test]
+fn one_word_against_another_convicts_nobody_although_the_two_agree_on_some_blocks() {
+    let mut swarm = sized(&[(FRONT, 4096), (BACK, 4096)]);
+    swarm.sampling = Duration::from_millis(20);
+    let (honest, mut paused_at) = (node(11), None);
+    let answer = ask_while(&mut swarm, request(8, 400), &[FORGES], |swarm, results, it| {
+        if results >= 5 && swarm.peers.len() == 2 {
+            join(swarm, LIAR, BACK);
+        }
+        if let (LIAR, Message::Answers { stamp, first, hashes }) = (it.from, &it.message) {
+            let hashes = [0].into_iter().chain(hashes[1..].iter().copied()).collect();
+            swarm.deliver(Envelope {
+                message: Message::Answers { stamp: *stamp, first: *first, hashes },
+                ..*it
+            });
+            return false;
+        }
+        let now = swarm.now;
+        results < 6
+            || (now - *paused_at.get_or_insert(now)).as_secs() >= 3
+            || ![it.from, it.to].contains(&honest)
+    });
+    is_contradicted(&answer);
+    farewell(&mut swarm, 1);
+    lacks_a_witness(ask(&mut swarm, by_default(), &[FORGES]));
+}

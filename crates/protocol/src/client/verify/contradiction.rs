@@ -31,6 +31,8 @@ struct Objection {
     blocks: Span,
     /// Their hop. A chain that contradicts its own peers' earlier work does not say which.
     against: Option<NodeId>,
+    /// The hops that gave other rows in that one's place.
+    rivals: Vec<(NodeId, Span)>,
     /// The peers that could have made it up. A conviction has none.
     raised_by: Vec<NodeId>,
 }
@@ -74,18 +76,35 @@ impl Standing {
     /// Takes the `hops` that a chain has had since the last token, whose rows at a `boundary` differ from those that came before.
     fn on_mismatch(&mut self, now: Time, boundary: u16, hops: &[(NodeId, Span)]) {
         let parties = || hops.iter().filter(|hop| hop.1.start <= boundary);
+        // A holder that has contradicted the tokens before explains this too, whichever other hops are new.
+        let is_explained =
+            self.objections.iter().any(|it| it.rivals.iter().any(|rival| hops.contains(rival)));
         for (peer, blocks) in self.rests_on.clone() {
-            if blocks.start < boundary && parties().any(|hop| hop.0 != peer && hop.1.overlaps(blocks)) {
+            let rivals =
+                Vec::from_iter(parties().filter(|hop| hop.0 != peer && hop.1.overlaps(blocks)).copied());
+            if blocks.start < boundary && !rivals.is_empty() && (!is_explained || self.questions(peer)) {
                 let raised_by = parties().map(|hop| hop.0).collect();
-                self.raise(now, Objection { blocks, against: Some(peer), raised_by });
+                self.raise(now, Objection { blocks, against: Some(peer), rivals, raised_by });
             }
         }
+    }
+
+    /// Whether two other holders of each of these `blocks` have contradicted a peer.
+    pub fn is_outvoted(&self, peer: NodeId, blocks: Span) -> bool {
+        let rivals = self.objections.iter().filter(|it| it.against == Some(peer)).flat_map(|it| &it.rivals);
+        blocks.blocks().all(|block| {
+            let mut peers = rivals.clone().filter(|hop| hop.1.contains(block)).map(|hop| hop.0);
+            peers.next().is_some_and(|first| peers.any(|other| other != first))
+        })
     }
 
     pub fn on_conviction(&mut self, now: Time, liar: NodeId) {
         self.overrule(liar);
         for (_, blocks) in self.rests_on.clone().into_iter().filter(|hop| hop.0 == liar) {
-            self.raise(now, Objection { blocks, against: Some(liar), raised_by: Vec::new() });
+            self.raise(
+                now,
+                Objection { blocks, against: Some(liar), rivals: Vec::new(), raised_by: Vec::new() },
+            );
         }
     }
 
@@ -142,7 +161,8 @@ impl Verifier {
                     if is_alone && !self.standing.is_in_question() {
                         let (blocks, raised_by) =
                             (Span::new(0, last), side.new_hops.iter().map(|hop| hop.0).collect());
-                        self.standing.raise(now, Objection { blocks, against: None, raised_by });
+                        self.standing
+                            .raise(now, Objection { blocks, against: None, rivals: Vec::new(), raised_by });
                     }
                 }
             }
@@ -192,19 +212,13 @@ impl Verifier {
 
     /// The next session must not settle in this one's place on a peer whose tokens stand contradicted, nor on one that spoke against it.
     pub(super) fn report_objections(&self, now: Time, shared: &mut Shared) {
-        for Objection { blocks, against, raised_by } in &self.standing.objections {
-            let Some(against) =
-                against.filter(|&it| !raised_by.is_empty() && !shared.reputation.is_convicted(it))
-            else {
-                continue;
-            };
-            let membership = shared.discovery.membership();
-            let is_rival = |&peer: &NodeId| {
-                !self.standing.rests_on(peer)
-                    && membership.advert(peer).is_some_and(|it| it.span.overlaps(*blocks))
-            };
-            for peer in raised_by.iter().copied().filter(is_rival).chain([against]) {
-                shared.reputation.disputants.add(now, peer, &[]);
+        for Objection { against, rivals, .. } in
+            self.standing.objections.iter().filter(|it| !it.rivals.is_empty())
+        {
+            if let Some(against) = against.filter(|&it| !shared.reputation.is_convicted(it)) {
+                for peer in rivals.iter().map(|hop| hop.0).chain([against]) {
+                    shared.reputation.disputants.add(now, peer, &[]);
+                }
             }
         }
     }

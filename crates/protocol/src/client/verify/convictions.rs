@@ -36,12 +36,15 @@ impl Verifier {
         }
     }
 
-    /// The peers whose tokens have been outvoted must pass the test before they serve again, if they have not taken it.
+    /// A peer that has been silent while holders that agree outvoted its tokens must pass the test before it serves again.
     pub(super) fn convict_the_disproved(&self, now: Time, shared: &mut Shared) {
         let Some(test) = &self.known_answers else { return };
         let known = test.known();
         for (peer, blocks) in self.standing.questioned() {
-            if blocks.blocks().any(|block| known.contains_key(&block)) && !test.has_marked(peer, blocks) {
+            if self.standing.is_outvoted(peer, blocks)
+                && blocks.blocks().all(|block| known.contains_key(&block))
+                && !test.has_marked(peer, blocks)
+            {
                 self.convict(now, shared, peer);
             }
         }

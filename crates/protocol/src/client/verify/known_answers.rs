@@ -31,6 +31,8 @@ pub(super) struct KnownAnswers {
     pub failed: Vec<NodeId>,
     /// The answers that two holders have given since the last verified token. A block has one at most.
     pub newly_agreed: Vec<(u16, u64)>,
+    /// What peers said in the last round of blocks that are still open, by peer and block.
+    earlier: FxHashMap<(NodeId, u16), u64>,
     next_look: Time,
 }
 
@@ -70,6 +72,7 @@ impl KnownAnswers {
             blocks,
             failed: Vec::new(),
             newly_agreed: Vec::new(),
+            earlier: FxHashMap::default(),
             next_look: Time::ZERO,
         }
     }
@@ -78,9 +81,10 @@ impl KnownAnswers {
     pub fn repeat(&mut self, now: Time) {
         (self.began, self.next_look) = (now, now);
         self.takers.clear();
-        for answer in &mut self.blocks {
+        self.earlier.clear();
+        for (block, answer) in (0..).zip(&mut self.blocks) {
             if let Answer::Open(said) = answer {
-                said.clear();
+                self.earlier.extend(said.drain(..).map(|(peer, hash)| ((peer, block), hash)));
             }
         }
     }
@@ -172,6 +176,11 @@ impl KnownAnswers {
                         self.hand_out(now, shared, &advert);
                     } else if opinions > 1 {
                         self.break_tie(now, shared, block);
+                    } else if let [(peer, hash)] = said[..]
+                        && let Some(old) = self.earlier.remove(&(peer, block)).filter(|&old| old != hash)
+                    {
+                        // A block's only holder differs from itself.
+                        shared.referee.on_split(now, block, vec![(peer, old), (peer, hash)]);
                     }
                 }
             }

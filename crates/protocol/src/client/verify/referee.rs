@@ -13,7 +13,7 @@ use crate::{AnswerKey, NodeId, Time};
 #[derive(Default)]
 pub(in crate::client) struct Referee {
     pub key: Option<Arc<dyn AnswerKey>>,
-    /// By block, the last answers that differed, and when.
+    /// By block, the last answers that differed, and when. A peer that has given two stands by its later one.
     splits: BTreeMap<u16, (Time, Vec<(NodeId, u64)>)>,
 }
 
@@ -40,15 +40,20 @@ pub(in crate::client) fn decide(now: Time, shared: &mut Shared) {
         };
         let (_, said) = splits.remove(&block).expect("just seen");
         // If nobody agrees with the client, its own arithmetic may be at fault.
-        let Some(&(sound, _)) = said.iter().find(|it| it.1 == right) else { continue };
-        reputation.true_answers.insert(block, right);
-        for &(peer, _) in said.iter().filter(|it| it.1 != right) {
-            tracing::debug!(?peer, block, "a peer's answer is not the client's own");
-            reputation.prove_wrong(now, peer);
-            prefix_cache.forget(peer);
+        if said.iter().all(|it| it.1 != right) {
+            continue;
         }
-        reputation.disputants.clear(&[sound]);
-        reputation.on_acquittal(sound);
+        reputation.true_answers.insert(block, right);
+        for (peer, answer) in BTreeMap::from_iter(said) {
+            if answer == right {
+                reputation.disputants.clear(&[peer]);
+                reputation.on_acquittal(peer);
+            } else {
+                tracing::debug!(?peer, block, "a peer's answer is not the client's own");
+                reputation.prove_wrong(now, peer);
+                prefix_cache.forget(peer);
+            }
+        }
         splits.retain(|_, (_, said)| said.iter().filter(|it| !reputation.is_convicted(it.0)).count() > 1);
     }
 }
