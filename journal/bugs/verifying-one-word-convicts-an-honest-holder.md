@@ -8,7 +8,7 @@
 
 **Cause.** A peer in question was convicted, when its answer ended, if any of its blocks had a known answer. One wrong weight leaves the other blocks agreed.
 
-**Fix.** It takes two rivals and a known answer for each block.
+**Fix.** It takes two rivals and a known answer for each block, and the peer must be silent. One that answers is judged by its answers.
 
 **Test.** `one_word_against_another_convicts_nobody_although_the_two_agree_on_some_blocks` in `crates/protocol/tests/strangers/successors.rs`.
 

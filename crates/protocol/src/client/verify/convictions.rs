@@ -41,7 +41,8 @@ impl Verifier {
         let Some(test) = &self.known_answers else { return };
         let known = test.known();
         for (peer, blocks) in self.standing.questioned() {
-            if self.standing.is_outvoted(peer, blocks)
+            if shared.detector.is_suspect(peer)
+                && self.standing.is_outvoted(peer, blocks)
                 && blocks.blocks().all(|block| known.contains_key(&block))
                 && !test.has_marked(peer, blocks)
             {
