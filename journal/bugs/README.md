@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 59
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -34,7 +34,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [K20. A dispute that nobody can decide is still replayed, and may be called a repair](k20-an-undecided-dispute-is-replayed.md)
+- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
 - [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
@@ -61,10 +61,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
+- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 618
+## Fixed: 621
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -76,6 +77,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A newcomer that had waited beyond a cut went first at the heal](admission-a-newcomer-beyond-the-cut-goes-first.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A paused client passed for one that had stopped, and lost its room](admission-a-paused-client-passes-for-stopped.md)
+- [One long verified answer closes a swarm with two holders of each block](admission-a-reserve-for-an-answer-beyond-repair.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [An answer that stood still lost its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
@@ -644,6 +646,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
 - [After the client's own cut, a holder that is reached sooner goes unchecked](verifying-a-slow-heal-leaves-a-newcomer-unchecked.md)
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
+- [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
@@ -654,6 +657,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
+- [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
