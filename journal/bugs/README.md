@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 612
+## Fixed: 613
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -446,6 +446,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
+- [A connection watched another's socket, and a holder whose link comes and goes counted as away](net-a-connection-watches-another-s-socket.md)
 - [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
 - [A peer that woke was hidden from new clients for 40 s](net-a-failed-announcement-is-not-repeated.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)

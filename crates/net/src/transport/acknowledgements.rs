@@ -63,26 +63,49 @@ impl Descriptor {
     }
 }
 
-/// The sockets of one swarm that are still shaking hands, by the other side's address. libp2p passes nothing else from a
-/// socket to its connection.
+/// The sockets of one swarm that have yet to become connections, by the other side's address. libp2p passes nothing else from a
+/// socket to its connection. Several may lead to one address, so they are taken in the order in which their handshakes end.
 #[derive(Clone, Default)]
-pub struct NewSockets(Arc<Mutex<FxHashMap<SocketAddr, Descriptor>>>);
+pub struct NewSockets(Arc<Mutex<FxHashMap<SocketAddr, Vec<NewSocket>>>>);
+
+struct NewSocket {
+    descriptor: Descriptor,
+    has_shaken_hands: bool,
+}
 
 impl NewSockets {
-    #[cfg(target_os = "linux")]
-    pub(super) fn add(&self, remote: SocketAddr, socket: Descriptor) {
-        let mut sockets = self.lock();
-        if sockets.len() == sockets.capacity() {
-            sockets.retain(|_, socket| socket.0.strong_count() > 0);
+    /// To be called when a socket has connected, and again when it `has_shaken_hands`.
+    pub(super) fn add(&self, remote: SocketAddr, descriptor: Descriptor, has_shaken_hands: bool) {
+        let mut all = self.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, sockets| sockets.iter().any(NewSocket::is_open));
         }
-        sockets.insert(remote, socket);
+        let sockets = all.entry(remote).or_default();
+        sockets.retain(|other| other.is_open() && !other.descriptor.0.ptr_eq(&descriptor.0));
+        sockets.push(NewSocket { descriptor, has_shaken_hands });
     }
 
+    pub(super) fn is_shaking_hands(&self, remote: SocketAddr) -> bool {
+        self.lock().get(&remote).into_iter().flatten().any(|it| it.is_open() && !it.has_shaken_hands)
+    }
+
+    /// The socket of the connection to `remote` that has just been established.
     pub fn take(&self, remote: SocketAddr) -> Descriptor {
-        self.lock().remove(&remote).unwrap_or_default()
+        let mut all = self.lock();
+        let mut sockets = all.remove(&remote).unwrap_or_default();
+        let first =
+            sockets.iter().position(|it| it.is_open() && it.has_shaken_hands).map(|at| sockets.remove(at));
+        all.extend((!sockets.is_empty()).then_some((remote, sockets)));
+        first.map(|socket| socket.descriptor).unwrap_or_default()
     }
 
-    fn lock(&self) -> MutexGuard<'_, FxHashMap<SocketAddr, Descriptor>> {
+    fn lock(&self) -> MutexGuard<'_, FxHashMap<SocketAddr, Vec<NewSocket>>> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl NewSocket {
+    fn is_open(&self) -> bool {
+        self.descriptor.0.strong_count() > 0
     }
 }

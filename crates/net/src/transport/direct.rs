@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
@@ -14,6 +14,8 @@ use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::{Multiaddr, PeerId, Transport};
 
+use super::NewSockets;
+use super::staggered::or_again;
 use crate::address::socket_of;
 use crate::{Edge, open_files};
 
@@ -34,7 +36,9 @@ impl OwnPort {
 }
 
 pub struct Direct {
-    pub connections: Connections,
+    /// A dial may need it again.
+    pub connections: Arc<Mutex<Connections>>,
+    pub new_sockets: NewSockets,
     pub own_port: OwnPort,
     pub edge: Option<Arc<dyn Edge>>,
     /// The oldest first. Sending on one cuts its dial short.
@@ -63,6 +67,10 @@ pub type Connections = Boxed<(PeerId, StreamMuxerBox)>;
 
 type Dial = <Connections as Transport>::Dial;
 
+fn lock(connections: &Mutex<Connections>) -> MutexGuard<'_, Connections> {
+    connections.lock().expect("nothing panics under this lock")
+}
+
 /// The `first` dial, or the `second` if that fails before it has waited for anything. Another socket may hold the port that the node
 /// listens on, and a connection from any port is better than none.
 fn or_at_once(mut first: Dial, second: Dial) -> Dial {
@@ -88,11 +96,11 @@ impl Transport for Direct {
         if socket_of(&address).is_none() {
             return Err(TransportError::MultiaddrNotSupported(address));
         }
-        self.connections.listen_on(id, address)
+        lock(&self.connections).listen_on(id, address)
     }
 
     fn remove_listener(&mut self, id: ListenerId) -> bool {
-        self.connections.remove_listener(id)
+        lock(&self.connections).remove_listener(id)
     }
 
     fn dial(
@@ -103,12 +111,14 @@ impl Transport for Direct {
         let Some(socket) = socket_of(&address) else {
             return Err(TransportError::MultiaddrNotSupported(address));
         };
-        let mut dial_from =
-            |port_use| self.connections.dial(address.clone(), DialOpts { port_use, ..options });
+        let connections = self.connections.clone();
+        let dial_from =
+            move |port_use| lock(&connections).dial(address.clone(), DialOpts { port_use, ..options });
         let dial = if self.own_port.0.load(Ordering::Relaxed) {
             or_at_once(dial_from(PortUse::Reuse)?, dial_from(PortUse::New)?)
         } else {
-            dial_from(PortUse::New)?
+            let first = dial_from(PortUse::New)?;
+            or_again(first, move || dial_from(PortUse::New).ok(), (self.new_sockets.clone(), socket)).boxed()
         };
         let dial = self.make_room_for(dial);
         let Some(edge) = &self.edge else { return Ok(dial) };
@@ -117,9 +127,9 @@ impl Transport for Direct {
     }
 
     fn poll(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
-        Pin::new(&mut self.connections).poll(cx)
+        Pin::new(&mut *lock(&self.connections)).poll(cx)
     }
 }

@@ -23,7 +23,7 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures::{AsyncRead, AsyncWrite};
+use futures::{AsyncRead, AsyncWrite, TryFutureExt};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
@@ -38,7 +38,7 @@ pub use self::direct::OwnPort;
 use self::direct::{Connections, Direct};
 use self::yamux::Muxer;
 use self::yamux::session::Session;
-use crate::address::{peer_id, source_of};
+use crate::address::{peer_id, socket_of, source_of};
 use crate::budget::Budget;
 use crate::settings::DIAL_TIMEOUT;
 use crate::{Edge, Identity, SwarmKey, circuit};
@@ -87,31 +87,41 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
     let (circuits, relay) = circuit::client();
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.
+    let circuits = circuits.map(|circuit, _| (circuit, || {}));
     let circuits = secure(circuits, noise.clone(), None, budget.clone());
-    let (tcp, new_sockets) = (socket::sockets(), NewSockets::default());
-    #[cfg(target_os = "linux")]
-    let tcp = {
-        let new_sockets = new_sockets.clone();
-        tcp.map(move |socket, endpoint| {
-            if let Some(remote) = crate::address::socket_of(endpoint.get_remote_address()) {
-                new_sockets.add(remote, socket.descriptor());
-            }
-            socket
-        })
-    };
+    let new_sockets = NewSockets::default();
+    let sockets = new_sockets.clone();
+    let tcp = socket::sockets().map(move |socket, endpoint| {
+        #[cfg(target_os = "linux")]
+        let descriptor = socket.descriptor();
+        #[cfg(not(target_os = "linux"))]
+        let descriptor = Descriptor::default();
+        let remote = socket_of(endpoint.get_remote_address());
+        let note = move |has_shaken_hands| {
+            remote.into_iter().for_each(|remote| sockets.add(remote, descriptor.clone(), has_shaken_hands));
+        };
+        note(false);
+        (socket, move || note(true))
+    });
     let connections = match key {
         None => secure(tcp, noise, edge.clone(), budget.clone()),
-        Some(key) => secure(
-            tcp.and_then(move |socket, _| PnetConfig::new(key.0).handshake(socket)),
-            noise,
-            edge.clone(),
-            budget.clone(),
-        ),
+        Some(key) => {
+            let scramble = move |(socket, on_secured), _| {
+                PnetConfig::new(key.0).handshake(socket).map_ok(|socket| (socket, on_secured))
+            };
+            secure(tcp.and_then(scramble), noise, edge.clone(), budget.clone())
+        }
     };
     let own_port = OwnPort::default();
-    let connections = Direct { connections, own_port: own_port.clone(), edge, dials: Default::default() }
-        .or_transport(circuits)
-        .map(|either, _| either.into_inner());
+    let connections = Direct {
+        connections: Arc::new(connections.into()),
+        new_sockets: new_sockets.clone(),
+        own_port: own_port.clone(),
+        edge,
+        dials: Default::default(),
+    }
+    .or_transport(circuits)
+    .map(|either, _| either.into_inner());
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
@@ -119,19 +129,29 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     Swarm::new(connections, behaviour(CircuitParts { own, relay, own_port, new_sockets }), own, config)
 }
 
-fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>, budget: Budget) -> Connections
+/// Each of `sockets` comes with what is to be done once its handshake has ended.
+fn secure<T, S, F>(
+    sockets: T,
+    noise: noise::Noise,
+    edge: Option<Arc<dyn Edge>>,
+    budget: Budget,
+) -> Connections
 where
-    T: Transport<Output: Socket, Error: Send + Sync, Dial: Send, ListenerUpgrade: Send>
+    S: Socket,
+    F: FnOnce() + Send + 'static,
+    T: Transport<Output = (S, F), Error: Send + Sync, Dial: Send, ListenerUpgrade: Send>
         + Send
         + Unpin
         + 'static,
 {
-    let upgrade = move |socket, endpoint: ConnectedPoint| async move {
+    let upgrade = move |(socket, on_secured): (S, F), endpoint: ConnectedPoint| async move {
         let (dialed, source) = (is_dialer(&endpoint), source_of(endpoint.get_remote_address()));
         let (peer, secured) = noise.shake_hands(negotiate(socket, "/noise", dialed).await?, dialed).await?;
         let socket = negotiate(secured.counted_in(budget.share(source)), "/yamux/1.0.0", dialed).await?;
         let session = Session::new(dialed).counted_in(budget.share(source));
-        io::Result::Ok((peer, StreamMuxerBox::new(Muxer::start(socket, session, edge))))
+        let muxer = StreamMuxerBox::new(Muxer::start(socket, session, edge));
+        on_secured();
+        io::Result::Ok((peer, muxer))
     };
     sockets.and_then(upgrade).boxed()
 }

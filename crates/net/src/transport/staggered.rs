@@ -2,6 +2,7 @@
 //!
 //! TCP repeats a SYN once a second at best, and so can miss a link that comes and goes, again and again. A client would then take a
 //! holder for away that is not. Sockets that start a part of that second apart leave no such gaps. The first to connect is used.
+//! TCP repeats a handshake's packets no more often, so a dial that a cut has caught in its handshake is begun again too.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,8 +18,10 @@ use libp2p::tcp::tokio::{TcpStream, Transport as Tcp};
 use libp2p::{Multiaddr, Transport};
 use tokio::sync::Semaphore;
 
+use super::NewSockets;
 use crate::address::socket_of;
 use crate::open_files;
+use crate::settings::SILENCE;
 
 /// When the further sockets start.
 const DELAYS: [Duration; 2] = [Duration::from_millis(333), Duration::from_millis(667)];
@@ -62,6 +65,28 @@ impl Transport for Staggered {
         cx: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
         Pin::new(&mut self.0).poll(cx)
+    }
+}
+
+/// The `first` dial to `to`, or else one that is made `again` once the first has been shaking hands for [`SILENCE`].
+pub async fn or_again<T, Dial: Future<Output = io::Result<T>>>(
+    first: Dial,
+    again: impl FnOnce() -> Option<Dial>,
+    (sockets, to): (NewSockets, SocketAddr),
+) -> io::Result<T> {
+    let second = async {
+        tokio::time::sleep(DELAYS[0]).await;
+        while !sockets.is_shaking_hands(to) {
+            tokio::time::sleep(DELAYS[0]).await;
+        }
+        tokio::time::sleep(SILENCE - DELAYS[0]).await;
+        let _permit = FURTHER.try_acquire().ok()?;
+        again()?.await.ok()
+    };
+    tokio::select! {
+        biased;
+        outcome = first => outcome,
+        Some(connection) = second => Ok(connection),
     }
 }
 

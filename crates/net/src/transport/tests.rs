@@ -73,3 +73,50 @@ async fn a_dial_gets_through_a_link_that_is_up_only_between_two_of_tcp_s_syns() 
     cut();
     tokio::time::timeout(DIAL_TIMEOUT, dial).await.expect("the dial has missed its chance").unwrap().unwrap();
 }
+
+/// An address that takes two sockets, and then passes the one with this number on to a listener. The other gets nothing, and is
+/// given to the caller.
+#[cfg(target_os = "linux")]
+async fn router_that_passes(
+    number: usize,
+) -> (std::net::SocketAddr, tokio::task::JoinHandle<tokio::net::TcpStream>) {
+    let mut listener = ours();
+    listener.listen_on(crate::address::multiaddr(([127, 0, 0, 1], 0).into())).unwrap();
+    let SwarmEvent::NewListenAddr { address, .. } = listener.select_next_some().await else { unreachable!() };
+    tokio::spawn(listener.for_each(|_| async {}));
+    let router = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let door = router.local_addr().unwrap();
+    let route = async move {
+        let mut sockets = vec![router.accept().await.unwrap().0, router.accept().await.unwrap().0];
+        let mut inner = sockets.remove(number);
+        let mut outer = tokio::net::TcpStream::connect(socket_of(&address).unwrap()).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut inner, &mut outer).await });
+        sockets.remove(0)
+    };
+    (door, tokio::spawn(route))
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_dial_that_is_cut_off_in_its_handshake_is_begun_again() {
+    let (mut dialer, (door, _first)) = (ours(), router_that_passes(1).await);
+    dialer.dial(crate::address::multiaddr(door)).unwrap();
+    assert!(matches!(dialer.select_next_some().await, SwarmEvent::ConnectionEstablished { .. }));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn of_two_dials_to_one_address_each_connection_has_its_own_socket() {
+    for number in [0, 1] {
+        let opener = |parts: CircuitParts| Opener::new(PROTOCOL).with_sockets(parts.new_sockets);
+        let mut dialer =
+            swarm_with_circuits(&Identity::random(), None, None, &CALLS_BUDGET, DIAL_TIMEOUT, opener);
+        let (door, other) = router_that_passes(number).await;
+        (0..2).for_each(|_| dialer.dial(crate::address::multiaddr(door)).unwrap());
+        assert!(matches!(dialer.select_next_some().await, SwarmEvent::ConnectionEstablished { .. }));
+        let socket = dialer.behaviour().new_sockets.take(door);
+        drop(other.await);
+        while !matches!(dialer.select_next_some().await, SwarmEvent::OutgoingConnectionError { .. }) {}
+        assert!(socket.acknowledged().is_some(), "it is the socket of the dial that has failed");
+    }
+}
