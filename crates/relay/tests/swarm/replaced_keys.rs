@@ -67,8 +67,9 @@ fn a_gateway_that_is_running_stops_when_its_user_founds_the_swarm_with_a_new_key
     let mut gateway = ada.run(&format!("gateway --http 127.0.0.1:0 --join {old}"));
     gateway.until_event("ready");
     fs::remove_file(ada.path("own/swarm.key")).unwrap();
-    let (_founder, new) = ada.invite(&format!("{HERE} --data own"));
+    let (mut founder, new) = ada.invite(&format!("{HERE} --data own"));
     gateway.expect_error(2, REFUSAL);
+    founder.process.until_event("complete");
     assert!(is_served(&ada, &new));
 }
 
