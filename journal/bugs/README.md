@@ -446,7 +446,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
-- [A connection watched another's socket, and a holder whose link comes and goes counted as away](net-a-connection-watches-another-s-socket.md)
 - [With no relay left, a long cut ended a link for good](net-a-cut-ends-a-link-for-good.md)
 - [A peer that woke was hidden from new clients for 40 s](net-a-failed-announcement-is-not-repeated.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
@@ -632,6 +631,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
 - [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
+- [A holder whose link comes and goes still counted as away](verifying-a-flapping-holder-still-counts-as-away.md)
 - [Just after a crash, a full swarm refuses a request for want of a second holder](verifying-a-full-swarm-is-said-to-lack-a-holder.md)
 - [A liar wins a dispute by outlasting the other holder](verifying-a-liar-outlasts-its-dispute.md)
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)

@@ -273,7 +273,7 @@ impl Channel {
         if self.has_heard_heartbeat || matches!(frame, Frame::Hello(_)) {
             self.missed_heartbeats = self.missed_heartbeats.and(Some(0));
         }
-        self.silence.on_heard();
+        self.silence.on_heard(&frame);
         match (&frame, self.trusted) {
             (Frame::Message(message), true) => {
                 (self.used, self.has_brought_message, self.quiet_since) = (true, true, None);

@@ -49,8 +49,8 @@ struct Beside {
     is_faster: bool,
     /// Whether it was begun because that had come back. The dial before it may not repeat its SYN for a second.
     is_second: bool,
-    /// Whether anything has come in on the old connection since.
-    has_heard: bool,
+    /// Whether a ping has been answered on the old connection since. After other messages the answer can still take most of a second.
+    has_pong: bool,
 }
 
 impl Silence {
@@ -74,9 +74,10 @@ impl Silence {
         }
     }
 
-    pub fn on_heard(&mut self) {
+    pub fn on_heard(&mut self, frame: &Frame) {
         (self.has_heard, self.pinged) = (true, None);
-        self.beside.iter_mut().for_each(|beside| beside.has_heard = true);
+        let is_pong = matches!(frame, Frame::Message(Message::Pong { .. }));
+        self.beside.iter_mut().for_each(|beside| beside.has_pong |= is_pong);
     }
 
     /// Whether a second dial is to begin as soon as something comes in.
@@ -112,7 +113,7 @@ impl Silence {
             (Some(_), Some(beside)) if now - beside.began < retry => return None,
             // A hole could not be punched anew while the old connection has its ports.
             (Some(is_far), _) => {
-                Beside { began: now, is_faster: is_far && !is_relayed, is_second: false, has_heard: false }
+                Beside { began: now, is_faster: is_far && !is_relayed, is_second: false, has_pong: false }
             }
             (None, Some(beside)) if beside.is_faster && !beside.is_second => {
                 Beside { began: now, is_second: true, ..beside }
@@ -197,7 +198,7 @@ impl Wire {
         };
         let is_back = silence.look(now).is_none();
         let is_back_both_ways =
-            beside.has_heard && silence.socket.acknowledged() != Some(Acknowledged::NotYet);
+            beside.has_pong && silence.socket.acknowledged() != Some(Acknowledged::NotYet);
         if is_back && !beside.is_faster && (is_back_both_ways || !is_client) {
             return;
         }
@@ -239,7 +240,7 @@ mod tests {
         for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
             wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());
         }
-        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false, has_heard: false };
+        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false, has_pong: false };
         wire.channels.get_mut(&old).unwrap().silence.beside = Some(beside);
         wire.replace_silent(Time::ZERO, ours, Descriptor::default(), false);
         assert_eq!(wire.open[&node], [theirs, ours]);

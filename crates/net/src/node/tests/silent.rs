@@ -133,6 +133,26 @@ async fn a_client_asks_again_on_the_new_connection_if_the_old_one_acknowledges_a
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn and_so_it_does_if_the_old_one_has_brought_only_other_messages() {
+    let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
+    let peer = test_swarm.id(0);
+    router.drop_packets();
+    let door = router.1.lock().await;
+    test_swarm.send(1, 0, 2);
+    while !test_swarm.node(1).wire.waits_for(peer) {
+        test_swarm.run_for(Duration::from_millis(20)).await;
+    }
+    router.0.lock().unwrap().iter().for_each(|(socket, _)| socket.detach_filter().unwrap());
+    assert_eq!(test_swarm.receive(0).await, 2);
+    test_swarm.send(0, 1, 3);
+    assert_eq!(test_swarm.receive(1).await, 3);
+    drop(door);
+    assert!(matches!(test_swarm.input(0).await, Input::Lost(_)));
+    assert_eq!(test_swarm.receive(0).await, 2);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn a_silent_connection_stays_if_its_node_cannot_be_dialed() {
     let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
     let (elsewhere, calls) = super::strangers::third_party().await;
