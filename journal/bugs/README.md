@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 621
+## Fixed: 622
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -634,6 +634,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
 - [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
+- [A holder whose link comes and goes still counted as away](verifying-a-flapping-holder-still-counts-as-away.md)
 - [Just after a crash, a full swarm refuses a request for want of a second holder](verifying-a-full-swarm-is-said-to-lack-a-holder.md)
 - [A liar wins a dispute by outlasting the other holder](verifying-a-liar-outlasts-its-dispute.md)
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
