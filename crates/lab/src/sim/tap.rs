@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_protocol::{Message, Request, SessionEvent, Work};
+use relay_protocol::{Computed, Message, Request, SessionEvent, Work};
 
 use crate::link::Nanos;
 use crate::scenario::Fault;
@@ -30,6 +30,9 @@ pub trait Tap: Send {
 
     /// May change work before it is done.
     fn work(&mut self, _work: &mut Work) {}
+
+    /// Sees what has been done. A batch that was interrupted has passed only some of its blocks.
+    fn computed(&mut self, _computed: &Computed) {}
 
     /// Says what a user gets in place of `event`.
     fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
