@@ -1,8 +1,13 @@
 //! Waits of over 10 s that verifying by default still causes among honest peers.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use relay_lab::link::Nanos;
 use relay_lab::scenario::Fault;
-use relay_lab::sim::Tap;
-use relay_protocol::{Request, Strategy};
+use relay_lab::sim::{Mischief, Tap};
+use relay_lab::world::Node;
+use relay_protocol::{Message, Request, Role, Strategy};
 
 use crate::story::{Story, pause_ms};
 
@@ -87,6 +92,30 @@ fn a_sole_holder_that_leaves_hands_its_answer_to_holders_that_have_joined() {
         story.strike_server_of(4, fault);
         let pause_ms = longest_pause_ms(story);
         assert!(pause_ms < 10_000, "nothing was handed over: {pause_ms} ms after {fault:?} among {pins:?}");
+    }
+}
+
+struct SeesStandby(Arc<AtomicBool>);
+
+impl Tap for SeesStandby {
+    fn send(&mut self, _: Node, _: Node, message: &Message) -> Option<(Nanos, Mischief)> {
+        if matches!(message, Message::Spec(spec) if spec.role == Role::Standby) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+        None
+    }
+}
+
+#[test]
+fn a_holder_that_joins_a_sole_one_stands_by_within_six_seconds_whenever_it_comes() {
+    for after_s in [0.0, 3.0, 6.0, 9.0, 12.0] {
+        let has_standby = Arc::default();
+        let mut story = dear_to_replay(&[FRONT, BACK]).tapped(SeesStandby(Arc::clone(&has_standby)));
+        story.simulation.run_for(after_s);
+        story.add_peer(BACK);
+        story.simulation.run_until(|it| it.director().holders_of(4).count() == 2);
+        story.simulation.run_for(6.0);
+        assert!(has_standby.load(Ordering::Relaxed), "none for a holder that came after {after_s} s");
     }
 }
 
