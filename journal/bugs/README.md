@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 604
+## Fixed: 606
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -610,6 +610,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three tests would have passed without meeting their fault, and comebacks were tried only unverified](tests-passed-without-their-fault.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
+- [Two seeded tests failed on other draws, with the product right](tests-two-that-failed-on-other-draws.md)
 - [A peer on a copied `--data` showed the original's totals as its own](totals-a-copy-takes-the-credit.md)
 - [A power cut or a damaged file lowered a volunteer's totals](totals-lost-to-a-power-cut-or-damage.md)
 - [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
@@ -637,6 +638,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
+- [An answer learned late of the holder that could succeed its sole one](verifying-an-heir-is-found-late.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [With several small holders, verified answers starved after a large one's loss](verifying-both-chains-on-small-holders.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
