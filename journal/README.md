@@ -80,6 +80,7 @@ Read these first, in this order.
 | --- | --- |
 | [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
 | [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
+| [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
@@ -130,6 +131,7 @@ Read these first, in this order.
 | [research](research.md) | one pass for choices, endings and hidden states; steering and patching |
 | [key-order](key-order.md) | a call's arguments may come in any order |
 | [valid-spellings](valid-spellings.md) | a grammar forbids only what is invalid, or has no end |
+| [overruling](overruling.md) | a model that wants an invalid value is overruled, and the answer says so |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
 
 ## The lab and CI

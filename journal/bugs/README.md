@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 62
+## Open: 59
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -18,8 +18,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
-- [A request fails where its model begins a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
-- [MiniCPM5 must write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
 - [K1b. A hop that computes unverified blocks wrongly changes a session's tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -59,7 +57,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
-- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
@@ -67,7 +64,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 606
+## Fixed: 619
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -116,6 +113,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
 - [A signal left the terminal of `relay chat` with no echo](chat-a-signal-leaves-the-echo-off.md)
+- [Claude Code's default effort was refused with Qwen3.8's template](chat-an-effort-that-the-template-lacks-is-refused.md)
 - [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
 - [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
 - [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
@@ -206,8 +204,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A hop that only a few others held whole had no tap](copies-no-tap-where-three-hold-a-hop.md)
 - [The copy of half a hop was closed when the other half found no holder](copies-one-half-goes-with-the-other.md)
 - [Peers that had slowed down won the draw for copies](copies-slowed-peers-win-the-draw.md)
+- [Typed text was lost when its tab was closed](dashboard-a-closed-tab-loses-typed-text.md)
 - [An answer whose tab was closed looked whole](dashboard-a-cut-answer-looks-whole.md)
 - [A regenerated answer that was cut short replaced a whole one](dashboard-a-cut-answer-replaces-a-whole-one.md)
+- [A default ran into the digits that were being typed](dashboard-a-default-runs-into-typed-digits.md)
 - [A double click on Kill killed two peers](dashboard-a-double-click-kills-two.md)
 - [A question that was asked before unlocking landed in the address bar](dashboard-a-question-in-the-address-bar.md)
 - [The dashboard recorded a reload as a failure](dashboard-a-reload-is-called-a-failure.md)
@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
@@ -288,6 +289,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
+- [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)
@@ -296,6 +298,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An argument that only a condition names could not be written](grammar-a-conditional-argument-is-dropped.md)
 - [Llama's forced call had to be spelt as its template spells it](grammar-a-forced-bare-call-has-one-spelling.md)
 - [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
+- [A request failed where its model began a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
 - [A text in tags came back as the number infinity](grammar-a-text-in-tags-becomes-infinity.md)
 - [A unit became an exponent, and a multiple never ended](grammar-a-unit-becomes-an-exponent.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
@@ -314,6 +317,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A `response_format` turned indented JSON into other values](grammar-json-mode-garbles-indented-json.md)
 - [A key that came out of order was still lost in some objects](grammar-key-order-still-loses-arguments.md)
 - [A grammar made up the digits of a fraction](grammar-makes-up-a-fraction.md)
+- [MiniCPM5 had to write its lists as JSON](grammar-minicpm-s-lists-must-be-json.md)
 - [An integer could not be `-0.0`](grammar-negative-zero.md)
 - [In tags, null came back as the string "None"](grammar-null-in-tags-comes-back-as-text.md)
 - [OLMo 3's calls came back as text](grammar-olmo-s-call-comes-back-as-text.md)
@@ -327,6 +331,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder with `--invite` lost her `--listen` and `--announce` at a restart](invite-a-founder-forgets-her-place.md)
 - [`--invite --data --model` went back to a `--listen` that no friend could call](invite-a-founder-recalls-an-unusable-place.md)
 - [After an upgrade, a member who had once founded a swarm was taken for the founder](invite-a-member-is-taken-for-a-founder.md)
+- [An old invitation sent a founder's prompt to the member whom she had shut out](invite-an-old-invitation-sends-a-prompt-to-the-shut-out.md)
 - [An old invitation in `RELAY_JOIN` undid a new key](invite-an-old-invitation-undoes-a-new-key.md)
 - [Shutting a member out failed in silence at the first start after an upgrade](invite-shutting-out-fails-across-the-upgrade.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
@@ -397,6 +402,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M9. gpt-oss refused an agent's conversation from its 669th call on](m9-template-out-of-fuel.md)
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
+- [A peer's memory grew with its cores, beyond `--memory`](memory-a-peer-s-memory-grows-with-its-cores.md)
 - [A founder asked the Hub once for each MiB, and exited at its limit](model-a-resolve-for-each-chunk.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
 - [A call in GLM-4.7's format was not returned as a call](model-calls-not-learnt.md)
@@ -603,6 +609,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A damaged response's chunks were deleted, and the log did not name it](store-damage-costs-sound-text.md)
 - [One home's 256 IPv6 networks counted as 256 machines](strangers-one-home-s-ipv6-networks.md)
 - [U+2028 in an answer broke the stream of Ollama's client](streams-a-letter-ends-a-line.md)
+- [A test read the gateway's count of hang-ups too soon](tests-a-hang-up-is-read-before-it-is-counted.md)
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A test of verifying failed when its session escaped the liar](tests-a-session-escaped-its-liar.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
@@ -618,6 +625,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A key's spare sessions let it pass its `max_sessions`](turns-spare-sessions-pass-the-limit.md)
 - [On a busy machine, a replay beside steps went at a tenth of the link's speed](uplink-late-timers-throttle-a-replay.md)
 - [A client forgets the known answers, and so cannot tell a faulty newcomer from the honest holder](verifying-a-client-forgets-the-known-answers.md)
+- [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
+- [A peer that one session has convicted serves the client's others](verifying-a-convicted-peer-serves-other-sessions.md)
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
@@ -664,6 +673,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A reboot could destroy the swarm's only copy of some weights](weights-a-full-disk-loses-the-last-copy.md)
 - [A holder with `--model FILE` kept no weights in its `--data`](weights-a-holder-keeps-none-of-its-file.md)
 - [A paused peer held up, for ever, those that shared its weights](weights-a-paused-sharer-holds-up-a-fetch.md)
+- [A peer whose model's file was overwritten exited when it moved](weights-a-peer-with-an-overwritten-file-exits-when-it-moves.md)
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)

@@ -5,7 +5,6 @@ mod cgroup;
 mod contribution;
 mod data;
 mod door;
-mod founder;
 mod home;
 mod host_name;
 mod last_span;
@@ -18,7 +17,7 @@ mod totals;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
-use std::{io, process, thread};
+use std::{io, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -117,12 +116,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            process::exit(0)
+            system::exit(0)
         });
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let mut swarm = args.swarm.resolve(output).await?;
+    let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;
     let Home { data, mut memory, model, founds_by_invitation, key_file } =
         Home::open(args.data.as_deref(), args.invite, &mut swarm, output)?;
     if args.die_with_parent && data.is_none() {
@@ -154,8 +153,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
     options.last_span = last_span.as_ref().and_then(LastSpan::load);
     memory.pin(&swarm, &options.node)?;
-    if let Some(checkpoint) = options.node.model.checkpoint().filter(|_| args.data.is_some()) {
-        checkpoint.keep_copies_in(&swarm.weights_dir());
+    if let Some(checkpoint) = options.node.model.checkpoint() {
+        checkpoint.keep_chunks_in(&swarm.weights_dir(), args.data.is_some());
     }
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
