@@ -67,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 604
+## Fixed: 605
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -86,6 +86,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Follow-ups took the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [Chats with no limit were taken for short, however long the last ones had been](admission-long-chats-are-taken-for-short.md)
+- [Long conversations were shed for a reserve that other holders had](admission-long-conversations-were-shed-for-a-reserve.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)

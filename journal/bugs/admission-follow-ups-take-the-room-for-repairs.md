@@ -20,6 +20,7 @@ because sending it away would itself cost a replay. A peer that refuses it keeps
 | not where room is ample, as now | 2, 1, 0 | 150, 163, 165 | 1.8, 1.3, 1.2 |
 
 Letting it into the whole reserve where room is ample gave the first row's figures. That was not taken, because follow-ups that come to all holders at once would fill them before any advert showed it.
+It [has since been taken](admission-long-conversations-were-shed-for-a-reserve.md), with an allowance for that.
 
 **Test.** `test_follow_ups_leave_room_for_the_loss_of_one_holder_of_three` in `tests/test_kept_room.py`, and
 `a_conversation_s_next_turn_leaves_the_room_that_a_lost_holder_s_sessions_would_fill` in `server/admission.rs`.

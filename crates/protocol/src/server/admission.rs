@@ -97,8 +97,10 @@ impl Admission {
         let fits = |(block, used): (u16, u64), lately_used: u64| match is_repair {
             // Alone, a session leaves nobody short, so it may take the reserve too.
             false if used <= length => used <= cache,
-            // The count of places takes all other holders for full, which is too little reason to throw a history away.
-            false if applicant.is_continued && self.places.are_ample(block, cache) => used + kept <= cache,
+            // The other holders have the room for a loss, and would have no more of it if this history were thrown away.
+            false if applicant.is_continued && self.places.are_ample(block, cache, used) => {
+                used + self.least_reserve() <= cache
+            }
             false => {
                 // What has lately been in use includes a follow-up's own last turn.
                 let most = used.max(lately_used + if applicant.is_continued { 0 } else { length });
@@ -277,6 +279,24 @@ mod tests {
             admission.check(&half_full(500), &Applicant { is_continued, ..applicant(Class::Prefill, 400, 0) })
         };
         assert_eq!([check(false), check(true)], [Err(Refusal::Full(ALL)), Ok(())]);
+    }
+
+    #[test]
+    fn so_it_may_the_rest_where_other_holders_have_room_unless_all_may_be_filling_at_once() {
+        let holder = |name, used: u32| {
+            let mut advert = crate::Advert { cache_positions: 1000, ..crate::Advert::idle(name, ALL, 1.0) };
+            advert.load.spare_positions = 1000 - used;
+            advert
+        };
+        let is_let_in = |(own, others)| {
+            let holders = Vec::from_iter((1..10).map(|name| holder(name, others)));
+            let holders = Vec::from_iter(&holders);
+            let mut admission = Admission { cache_reserve_share: 0.1, ..Admission::new(1000) };
+            admission.places.review(&holder(0, own), &holders, &holders, std::iter::empty());
+            let turn = Applicant { is_continued: true, ..applicant(Class::Prefill, 430, 0) };
+            admission.check(&half_full(500), &turn).is_ok()
+        };
+        assert_eq!([(500, 200), (500, 800), (0, 0)].map(is_let_in), [true, false, false]);
     }
 
     #[test]

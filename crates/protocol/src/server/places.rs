@@ -68,12 +68,15 @@ impl Places {
         self.used[0].max(self.used[1])
     }
 
-    /// Whether the other holders of a block say that they could take any one's sessions. A few holders can all
-    /// fill up before their adverts show it, so the three that have most room do not count.
-    pub fn are_ample(&self, block: u16, cache: u64) -> bool {
+    /// Whether the other holders of a block could take any one's sessions, if this one had `used` so much of its `cache`. All may be asked
+    /// at once, so each is taken to have filled as much since its advert as this one. A few can fill up unseen in any case, so the three
+    /// that have most room do not count.
+    pub fn are_ample(&self, block: u16, cache: u64, used: u64) -> bool {
         let others = self.others.iter().filter(|it| it.span.contains(block));
         let largest = others.clone().map(|it| it.cache).fold(cache, u64::max);
-        let mut spare = Vec::from_iter(others.map(|it| it.cache - it.used));
+        let surge = used.saturating_sub(self.lately_used()).min(cache);
+        let spare = |it: &Holder| (it.cache - it.used).saturating_sub(surge * it.cache / cache.max(1));
+        let mut spare = Vec::from_iter(others.map(spare));
         spare.sort_unstable();
         spare.iter().rev().skip(3).sum::<u64>() > largest
     }
@@ -169,7 +172,7 @@ mod tests {
         let is_ample = |(count, used)| {
             let holder =
                 |_| Holder { span: Span::new(0, 2), cache: 1000, used, goes_first: false, is_proven: true };
-            Places { others: (0..count).map(holder).collect(), ..Places::default() }.are_ample(0, 1000)
+            Places { others: (0..count).map(holder).collect(), ..Places::default() }.are_ample(0, 1000, 0)
         };
         assert_eq!([(4, 0), (13, 500), (13, 920)].map(is_ample), [false, true, false]);
     }
