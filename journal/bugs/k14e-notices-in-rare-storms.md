@@ -55,4 +55,4 @@ The two seeds that the expected failure gained were reviewed: none was taken out
 
 **Cost.** A client that is very late may say `no_holder` of blocks whose holders it has not heard for 4.5 s, although one is about to answer its dial.
 
-**Known issue.** A client that is short of CPU may say `no_holder` up to a second late. And if just one of dozens of silent holders comes back, it may go on saying so for some seconds.
+**Known issue.** A client that is short of CPU may say `no_holder` up to a second late, or later if its dials take seconds. And if just one of dozens of silent holders comes back, it may go on saying so for some seconds.

@@ -1,5 +1,6 @@
 //! A client that is short of CPU starts no session, asks less, and still sees through those that it has.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use relay_protocol::*;
@@ -361,4 +362,59 @@ fn a_late_peer_takes_a_newcomer_as_soon_as_its_sessions_have_been_hung_up() {
     assert_eq!(sessions.len(), 16);
     sessions.iter().for_each(|spec| drop(bench.close(node(1), spec.id)));
     assert!((0..16).all(|_| bench.open(node(1), 8, NEWCOMER, 8).is_some()));
+}
+
+/// When a client first says that some blocks have no holder, if it does, after its hop there has vanished. A dozen others hold them, or
+/// are gone too. From the loss on its timers are `lag_ms` late, it reads `slowness` times as slowly as messages come, and a dial takes `dial_ms`.
+fn hole_told(lag_ms: u64, slowness: u32, dial_ms: u64, are_others_gone: bool) -> Option<Duration> {
+    let holder = |number, span| Bench::holding(node(number), span);
+    let (lost, back) = (node(2), Span::new(BLOCKS.end, 8));
+    let mut peers = vec![holder(0, back), Bench::of(lost)];
+    peers.extend((10..34).map(|number| holder(number, if number % 2 == 0 { BLOCKS } else { back })));
+    let is_gone = |it: &&Bench| it.id() == lost || are_others_gone && it.peer.advert().span == BLOCKS;
+    let gone = Vec::from_iter(peers.iter().filter(is_gone).map(Bench::id));
+    let mut swarm = Swarm::new(peers);
+    swarm.ask(1, 1000);
+    swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+    swarm.run_for_tokens(50);
+    swarm.gossip(Vec::from_iter(swarm.peers[2..].iter().map(|it| it.peer.advert().clone())));
+    swarm.lag = Duration::from_millis(lag_ms);
+    let (lost_at, dial, mut unread) = (swarm.now, Duration::from_millis(dial_ms), Vec::new());
+    let mut connected_at = BTreeMap::from([(PEER, lost_at)]);
+    while swarm.now - lost_at < Duration::from_secs(15) {
+        match swarm.next() {
+            Seen::Message(it) if gone.contains(&it.from) || gone.contains(&it.to) => {}
+            Seen::Message(it) if it.to == CLIENT => {
+                let comes = swarm.now.max(*connected_at.entry(it.from).or_insert(swarm.now + dial));
+                unread.push((comes + ((slowness - 1) * (comes - lost_at)).min(Duration::from_secs(5)), it));
+            }
+            Seen::Message(it) => swarm.deliver(it),
+            Seen::Event(SessionEvent::Stalled(Stall::NoHolder(_))) => return Some(swarm.now - lost_at),
+            _ => {}
+        }
+        let now = swarm.now;
+        unread.extract_if(.., |(at, _)| *at <= now).for_each(|(_, it)| swarm.deliver(it));
+    }
+    None
+}
+
+#[test]
+fn a_late_client_takes_neither_its_slow_dials_nor_unread_answers_for_a_hole() {
+    for lag_ms in [20, 100, 200] {
+        for (slowness, dial_ms) in [(1, 2400), (1, 4000), (2, 0), (3, 0)] {
+            let told = hole_told(lag_ms, slowness, dial_ms, false);
+            assert_eq!(told, None, "{lag_ms} ms late, {slowness} times as slow, with dials of {dial_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn it_tells_a_true_hole_within_five_seconds_or_one_dial_after_three_and_a_half() {
+    for lag_ms in [20, 100, 200] {
+        for dial_ms in [0, 800, 2400, 4000] {
+            let told = hole_told(lag_ms, 1, dial_ms, true).expect("the hole was never told");
+            let latest = Duration::from_millis((3500 + dial_ms).max(5000));
+            assert!(told < latest, "{told:?}, {lag_ms} ms late and with dials of {dial_ms} ms");
+        }
+    }
 }

@@ -5,8 +5,9 @@
 //!
 //! A *hole* is reported once the swarm has not been seen whole for [`HOLE_NOTICE`]. So even one that moves from block to block is
 //! reported in time. But a client that is late, out of budget or partly cut off may fail to see what is there. It reports a hole only while
-//! the holders of some block have all had their chance.
+//! the holders of some block have all had their chance ([`own_lateness`]).
 
+mod own_lateness;
 mod presence;
 mod roll_call;
 mod watch;
@@ -16,8 +17,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::own_lateness::OwnLateness;
 use self::presence::{PROOF_ROUND_TRIPS, Presence, Presences};
-use self::roll_call::{Answer, Holder, overlooked, roll_call, sample, take};
+use self::roll_call::{Answer, Holder, RollCall, overlooked, roll_call, sample, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{
@@ -43,6 +45,7 @@ pub(super) struct Coverage {
     hindered_at: Option<Time>,
     /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
     busy_until: Time,
+    own_lateness: OwnLateness,
 }
 
 /// A session's wait, as far as holes are concerned.
@@ -80,6 +83,8 @@ pub(super) struct Questions {
     pub last_hopes: Vec<Arc<Advert>>,
     /// Blocks for which other holders should be searched.
     pub searches: Vec<Span>,
+    /// A holder of other blocks, whose answer would show that the client's dials come through.
+    pub control: Option<Arc<Advert>>,
 }
 
 impl Coverage {
@@ -145,14 +150,17 @@ impl Coverage {
         let (sample, overlooked) = view.last_round(&gaps, &holders, unproven_for);
         call.also_ask(sample.iter().chain(&overlooked));
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
+        let (proven, control) = self.own_lateness.discount(now, view, &gaps, &adverts, &holders, in_a_hurry);
+        let verdict = proven.map(|holders| roll_call(&gaps, &holders, in_a_hurry));
+        let RollCall { silent, deserted, .. } = verdict.as_ref().unwrap_or(&call);
+        let mut silent = silent.clone();
         // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
         // can only continue a hole that was elsewhere, so their holders first have a moment.
-        if call.silent.is_empty() && unproven_for >= latest {
+        if silent.is_empty() && unproven_for >= latest {
             let least = if is_lasting { LATELY_SEEN } else { latest };
-            let is_overdue = |blocks: &&Span| unseen_for(**blocks) >= least;
-            call.silent = call.deserted.iter().filter(is_overdue).copied().collect();
+            silent.extend(deserted.iter().filter(|&&blocks| unseen_for(blocks) >= least));
         }
-        watch.on_round(now, &gaps, &call.silent, query.is_told);
+        watch.on_round(now, &gaps, &silent, query.is_told);
         // A miss does not speak for a hole if the other holders were not all asked, or have had no time to answer.
         if is_lasting && holders.iter().any(|it| it.answer == Answer::Missed) {
             watch.on_missed(now);
@@ -168,7 +176,7 @@ impl Coverage {
         let candidates = others.into_iter().map(candidate).collect();
         let last_hopes = last_hopes.into_iter().map(|index| adverts[index].clone()).collect();
         let sample = sample.into_iter().map(|index| adverts[index].contact.id).collect();
-        Questions { witnesses, candidates, sample, last_hopes, searches: call.doubtful }
+        Questions { witnesses, candidates, sample, last_hopes, searches: call.doubtful, control }
     }
 
     /// The hole that the session waits in, if there is one.

@@ -82,6 +82,11 @@ impl Shared {
                 }
             }
         }
+        if let Some(advert) =
+            questions.control.filter(|_| self.budget.take_sample_dial(now, self.lag.slack()))
+        {
+            self.ping(now, &advert);
+        }
         if !self.is_bootstrapping() {
             questions.searches.into_iter().for_each(|blocks| self.discovery.find_holders(now, blocks));
         }

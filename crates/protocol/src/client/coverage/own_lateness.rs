@@ -1,0 +1,72 @@
+//! Whether a client that is short of CPU may itself be the cause of a silence.
+//!
+//! Its timers do not say: with timers 0.1 s late it may read answers 5 s late, and its dials are later still. So it goes by what it has
+//! been answered. A missed dial counts once a later dial has come through, and the client makes one for the purpose: a *control*.
+
+use std::sync::Arc;
+
+use super::View;
+use super::roll_call::{Answer, Holder};
+use crate::{Advert, NodeId, Span, Time};
+
+#[derive(Default)]
+pub(super) struct OwnLateness {
+    last_control: Option<(NodeId, Time)>,
+}
+
+impl OwnLateness {
+    /// The `holders` of `gaps` without the misses that may be the client's own, if it is late, and the control that is due.
+    pub fn discount(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        gaps: &[Span],
+        adverts: &[&Arc<Advert>],
+        holders: &[Holder],
+        in_a_hurry: bool,
+    ) -> (Option<Vec<Holder>>, Option<Arc<Advert>>) {
+        let View { detector, membership, lag, .. } = view;
+        if !lag.is_busy() {
+            return (None, None);
+        }
+        let ids = || adverts.iter().map(|it| it.contact.id);
+        let is_open_dial =
+            |&id: &NodeId| !detector.is_connected(now, id) && !detector.has_been_passed(now, id);
+        let newest_dial = ids().filter(is_open_dial).filter_map(|id| detector.silent_since(id)).max();
+        let controls = newest_dial.map_or_else(Vec::new, |_| view.controls(now, gaps));
+        // Where nothing can be shown, the deadline that allows for its timers has to do.
+        let may_be_own = |id| {
+            detector.may_be_unread(now, id)
+                || is_open_dial(&id) && !controls.is_empty()
+                || !view.has_missed(now, id)
+        };
+        let discounted = |(id, &holder): (NodeId, &Holder)| match holder.answer {
+            Answer::Missed if !detector.has_been_passed(now, id) && may_be_own(id) => {
+                Holder { answer: Answer::Awaited, ..holder }
+            }
+            _ => holder,
+        };
+        let holders = ids().zip(holders).map(discounted).collect();
+        let is_under_way =
+            self.last_control.is_some_and(|(id, at)| detector.is_expecting(id) && Some(at) > newest_dial);
+        let unasked = controls
+            .into_iter()
+            .filter(|it| in_a_hurry && !is_under_way && !detector.is_expecting(it.contact.id));
+        let control = unasked.min_by_key(|it| (membership.round_trip(it.contact.id), it.contact.id));
+        self.last_control = control.map(|it| (it.contact.id, now)).or(self.last_control);
+        (Some(holders), control.cloned())
+    }
+}
+
+impl<'a> View<'a> {
+    /// The peers that hold none of `gaps`, and would probably answer a dial.
+    fn controls(&self, now: Time, gaps: &[Span]) -> Vec<&'a Arc<Advert>> {
+        let outage = self.detector.outage(now);
+        let is_control = |advert: &&Arc<Advert>| {
+            !gaps.iter().any(|gap| gap.overlaps(advert.span))
+                && !self.detector.is_connected(now, advert.contact.id)
+                && matches!(self.answer(now, &outage, advert), Answer::Likely | Answer::Awaited)
+        };
+        self.membership.serving().filter(is_control).collect()
+    }
+}
