@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use self::own_lateness::OwnLateness;
 use self::presence::{PROOF_ROUND_TRIPS, Presence, Presences};
-use self::roll_call::{Answer, Holder, RollCall, overlooked, roll_call, sample, take};
+use self::roll_call::{Answer, Holder, overlooked, roll_call, sample, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{
@@ -152,14 +152,11 @@ impl Coverage {
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
         let (proven, control) = self.own_lateness.discount(now, view, &gaps, &adverts, &holders, in_a_hurry);
         let verdict = proven.map(|holders| roll_call(&gaps, &holders, in_a_hurry));
-        let RollCall { silent, deserted, .. } = verdict.as_ref().unwrap_or(&call);
-        let mut silent = silent.clone();
         // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
         // can only continue a hole that was elsewhere, so their holders first have a moment.
-        if silent.is_empty() && unproven_for >= latest {
-            let least = if is_lasting { LATELY_SEEN } else { latest };
-            silent.extend(deserted.iter().filter(|&&blocks| unseen_for(blocks) >= least));
-        }
+        let least = if is_lasting { LATELY_SEEN } else { latest };
+        let is_overdue = |blocks| unproven_for >= latest && unseen_for(blocks) >= least;
+        let silent = verdict.as_ref().unwrap_or(&call).silent_or_deserted(is_overdue);
         watch.on_round(now, &gaps, &silent, query.is_told);
         // A miss does not speak for a hole if the other holders were not all asked, or have had no time to answer.
         if is_lasting && holders.iter().any(|it| it.answer == Answer::Missed) {

@@ -56,6 +56,14 @@ pub(super) struct RollCall {
 }
 
 impl RollCall {
+    /// The blocks that are silent, or else those that are deserted and overdue.
+    pub fn silent_or_deserted(&self, is_overdue: impl Fn(Span) -> bool) -> Vec<Span> {
+        if !self.silent.is_empty() {
+            return self.silent.clone();
+        }
+        self.deserted.iter().copied().filter(|&blocks| is_overdue(blocks)).collect()
+    }
+
     /// Adds those of some `holders` that are not to be asked already.
     pub fn also_ask<'a>(&mut self, holders: impl Iterator<Item = &'a usize>) {
         let more = Vec::from_iter(holders.filter(|it| !self.ask.contains(it)));
