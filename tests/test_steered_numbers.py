@@ -135,6 +135,15 @@ def test_a_model_with_no_number_in_mind_is_led_to_a_valid_one(talker, number):
         jsonschema.validate(json.loads(answer["choices"][0]["message"]["content"]), with_field(number))
 
 
+def test_a_model_that_is_only_half_inclined_to_end_a_number_gets_no_exponent_either(talker):
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": 3.1'}]
+    asked = {"messages": messages, "continue_final_message": True, "response_format": as_format(INTEGER)}
+    bias = {ord(letter): 50 for letter in "123456789},] \n"}
+    for seed in range(10):
+        answer = json.load(talker.post("chat/completions", **asked, logit_bias=bias, temperature=2, seed=seed, max_tokens=60))
+        assert answer["error"]["code"] == "schema_not_followed"
+
+
 def going_on(talker, begun, number, wishes):
     """The rest of an answer, or its error's code, if the model wants these letters, the first most."""
     messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": '{"n": ' + begun}]

@@ -98,6 +98,13 @@ impl Lie {
         ];
         *lies.choose(rng).unwrap()
     }
+
+    /// Whether it can make a replay differ, and not just slow or silent.
+    pub fn can_contradict(self) -> bool {
+        use Lie::*;
+        matches!(self, Forges(_) | SendsNan(_) | NamesOtherTokens(_) | BreaksHashes(_) | CutsRowsShort(_))
+            || matches!(self, ForgesAndLeaves | Plants(..) | PicksWrongTokens | CriesMismatch)
+    }
 }
 
 pub struct Liar {

@@ -178,7 +178,9 @@ impl Run<'_> {
     /// spoken against its tokens with nobody to decide.
     fn follow(&mut self, request: Request) -> Result<bool, String> {
         let (mut right, mut since) = (right_results(&request), self.swarm.now);
+        let earlier_tokens = self.tokens.len();
         self.route.clear();
+        self.has_liar_replayed = false;
         self.liar.foresee(&request, &right);
         self.gossip();
         self.swarm.client.ask(self.swarm.now, request);
@@ -194,7 +196,8 @@ impl Run<'_> {
                 }
                 Seen::Event(SessionEvent::Route(hops)) => {
                     self.route = hops.into_iter().map(|hop| hop.0).collect();
-                    self.has_liar_replayed |= !self.tokens.is_empty() && self.route.contains(&LIAR);
+                    self.has_liar_replayed |=
+                        self.tokens.len() > earlier_tokens && self.route.contains(&LIAR);
                     self.have_accidents();
                 }
                 Seen::Event(SessionEvent::Failed(
@@ -240,6 +243,7 @@ impl Run<'_> {
         let holders = |block| Vec::from_iter(live.clone().filter(|it| it.1.contains(block)).map(|it| it.0));
         !self.world.verified
             && self.has_liar_replayed
+            && self.world.lies.iter().any(|&(lie, from, _)| lie.can_contradict() && from <= self.tokens.len())
             && blocks.blocks().map(holders).any(|peers| peers.len() == 2 && peers.contains(&LIAR))
     }
 

@@ -102,8 +102,10 @@ fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains()
 /// To the client this is no different from an honest holder's contradicting a faulty one.
 #[track_caller]
 fn is_contradicted(answer: &Answer) {
-    let error = GenerateError::Contradicted { blocks: BACK };
-    assert_eq!(answer.results.last(), Some(&SessionEvent::Failed(error)));
+    let (end, tokens) = answer.results.split_last().unwrap();
+    assert_eq!(end, &SessionEvent::Failed(GenerateError::Contradicted { blocks: BACK }));
+    let right = right_results(&request(600, 200));
+    assert!(tokens.iter().eq(right.range(..tokens.len())), "one of {} tokens is wrong", tokens.len());
 }
 
 #[test]
