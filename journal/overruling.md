@@ -23,7 +23,7 @@ model then wants to stop, the mask has only ways to an exponent. No mask can kee
 
 Each number's terminal has a second way: a flag that no token of the model's spells, and then the numbers with no exponent. When the model is overruled after what looks like a
 number, the matcher goes back to its start and tries the flag, which also tells a number from digits in a string. A number that is valid ends there. One with which the second way
-can begin goes on under that way's mask. Any other keeps as much of its start as it can, is completed with the nearest digits, and ends. The token that ends it is one that the
+can begin goes on under that way's mask, if the model wanted another digit. Any other keeps as much of its start as it can, is completed with the nearest digits, and ends. The token that ends it is one that the
 rules would have forbidden, so a drafter finds the amendment from the tokens alone. A reader holds a number's text back until it has ended, so a stream retracts nothing.
 
 The second way is bounded too, so 20 as a multiple of 15 no longer gains zeros for ever.

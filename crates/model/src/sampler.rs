@@ -78,7 +78,7 @@ impl Sampler {
                 let mut token = due.unwrap_or_else(|| sampling.pick(&logits, position, history));
                 is_overruled = !allowed[token as usize];
                 if is_overruled {
-                    amendment = grammar.overrule(&mut allowed)?;
+                    amendment = grammar.overrule(token, &mut allowed)?;
                     amendment.iter().try_for_each(|it| grammar.amend(it))?;
                 }
                 self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));

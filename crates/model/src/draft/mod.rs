@@ -160,7 +160,7 @@ impl DraftSession {
                     Some((mut allowed, grammar))
                         if !own.as_ref().is_some_and(|it| allowed[it.token as usize]) =>
                     {
-                        grammar.overrule(&mut allowed)?;
+                        own.iter().try_for_each(|it| grammar.overrule(it.token, &mut allowed))?;
                         crate::sampler::mask(&mut logits, &allowed);
                         small_model::draw(&logits, sampling, text)
                     }

@@ -47,7 +47,7 @@ impl DraftGrammar {
                 grammar.consume(&std::mem::take(&mut unread))?;
                 if !grammar.mask()?(token) {
                     let mut allowed = grammar.allowed(vocabulary)?;
-                    grammar.overrule(&mut allowed)?.iter().try_for_each(|it| grammar.amend(it))?;
+                    grammar.overrule(token, &mut allowed)?.iter().try_for_each(|it| grammar.amend(it))?;
                 }
             }
             places.push(grammar.tokens.len() + unread.len());
@@ -58,8 +58,8 @@ impl DraftGrammar {
         Ok(grammar.allowed(vocabulary)?)
     }
 
-    /// Changes what was last `allowed`, as for a model that wants none of it.
-    pub fn overrule(&mut self, allowed: &mut Vec<bool>) -> Result<(), PickError> {
-        self.grammar.overrule(allowed).map(drop)
+    /// Changes what was last `allowed`, as for a model that has `wanted` another token.
+    pub fn overrule(&mut self, wanted: u32, allowed: &mut Vec<bool>) -> Result<(), PickError> {
+        self.grammar.overrule(wanted, allowed).map(drop)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! `2.5e6` is an integer, so the rules let an integer begin with `2.5`. If the model then wants to stop, the mask has only ways to an
 //! exponent. So a number in which the model is overruled ends there if it is valid, and else goes on under the rules for numbers with no
-//! exponent. If none of those begins so, the number ends too, and its text is [amended](Amendment).
+//! exponent. If none of those begins so, or the model wants no further digit, the number ends too, and its text is [amended](Amendment).
 
 use super::{Grammar, GrammarError};
 use crate::PickError;
@@ -39,8 +39,12 @@ struct Number {
 }
 
 impl Grammar {
-    /// Changes what is `allowed` next, since the model wants none of it. That holds once the amendment, if any, is [made](Self::amend).
-    pub(crate) fn overrule(&mut self, allowed: &mut Vec<bool>) -> Result<Option<Amendment>, PickError> {
+    /// Changes what is `allowed` next, since the model has `wanted` another token. That holds once the amendment, if any, is [made](Self::amend).
+    pub(crate) fn overrule(
+        &mut self,
+        wanted: u32,
+        allowed: &mut Vec<bool>,
+    ) -> Result<Option<Amendment>, PickError> {
         let Some(number) = self.last_number() else { return Ok(None) };
         let written = self.tokens[number.first..].to_vec();
         let generated = self.tokens[self.begun.max(number.first)..].iter();
@@ -48,7 +52,11 @@ impl Grammar {
         let mut amendment = None;
         if self.begin_plainly(&number)? && !self.keep_endings(allowed) {
             let rest = self.follow(number.text.as_bytes())?;
-            amendment = rest.first().map(|&wanted| self.complete(wanted)).transpose()?.map(|added| {
+            // A model that is made to go on with a number that it has finished may never end it.
+            let is_finished =
+                !self.compiled.model.token_spelling(wanted).first().is_some_and(u8::is_ascii_digit);
+            let letter = rest.first().copied().or(is_finished.then_some(b'0'));
+            amendment = letter.map(|letter| self.complete(letter)).transpose()?.map(|added| {
                 let replacement = (number.first, self.tokens[number.first..].into());
                 Amendment { dropped: rest.len(), added, replacement }
             });

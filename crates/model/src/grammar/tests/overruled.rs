@@ -14,7 +14,7 @@ fn outcome(family: &Family, call: &str, number: &Value, wish: &str) -> String {
     while !ending.is_empty() {
         let (mut allowed, mut token) = (grammar.allowed(256).unwrap(), wished.next().unwrap_or(ending[0]));
         if !allowed[token as usize] {
-            if let Some(amendment) = grammar.overrule(&mut allowed).unwrap() {
+            if let Some(amendment) = grammar.overrule(token, &mut allowed).unwrap() {
                 grammar.amend(&amendment).unwrap();
                 reader.amend(&amendment);
             }
@@ -55,7 +55,10 @@ fn it_gets_a_valid_one_with_no_exponent_in_every_format() {
             (&integer, "2.5e6x", "2.5e6"),
             (&share, "95", "1"),
             (&json!({"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}), "7", "0.1"),
-            (&json!({"type": "integer", "minimum": 1000}), "2", "2999"),
+            (&json!({"type": "integer", "minimum": 1000}), "2", "2000"),
+            (&json!({"enum": [2018, 2019]}), "2017", "2019"),
+            (&json!({"type": "integer", "multipleOf": 100}), "1918", "191800"),
+            (&json!({"type": "integer", "multipleOf": 100}), "1918.", "191800"),
             (&share, "3e-05", "3e-05"),
             (&share, "0.5%", "0.5"),
             (&json!({"type": "number"}), "1.12eV", "1.12"),
