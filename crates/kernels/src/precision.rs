@@ -1,5 +1,6 @@
 //! How many bits a model keeps of what it stores and sends.
 
+use crate::kv_cache::bounded;
 use half::f16;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,13 @@ impl Precision {
             Precision::Full => MOST_ATTENDED,
             Precision::Half => f16::MAX.to_f32_const(),
         }
+    }
+
+    /// What a KV cache gives back for `float`.
+    #[inline]
+    pub fn as_cached(self, float: f32) -> f32 {
+        let bounded = bounded(float).clamp(-self.largest_cached(), self.largest_cached());
+        if self == Precision::Half { f16::from_f32(bounded).to_f32() } else { bounded }
     }
 
     /// Copies a block's `activations` to `outputs` in this precision. What it cannot hold becomes a NaN. CPUs differ in

@@ -1,9 +1,9 @@
 //! A session's state in one block.
 
-use crate::NotFinite;
 use crate::decoder::RecurrentCache;
 use crate::hashed::RunningHash;
 use crate::page::DeviceCache;
+use crate::{NotFinite, PAGE_POSITIONS, Recurrence};
 use relay_kernels::KvCache;
 use smallvec::SmallVec;
 
@@ -69,10 +69,10 @@ impl Cache {
     /// Forgets all from position `positions` on, as if it had never come. It computes and copies nothing, and leaves
     /// every clone as it was.
     ///
-    /// Keys and values can be cut anywhere, under a sliding window too. A block that keeps a running state instead, as
-    /// `hashed` does, must be able to return to two kinds of position, and callers ask for no others:
+    /// Keys and values can be cut anywhere, under a sliding window too. A block that keeps a running state instead
+    /// must be able to return to two kinds of position, and callers ask for no others:
     ///
-    /// - a multiple of [`PAGE_POSITIONS`](crate::PAGE_POSITIONS), to reuse a prefix;
+    /// - a multiple of [`PAGE_POSITIONS`], to reuse a prefix. In a recurrent block, only one that [`Recurrence::cut`] gives;
     /// - one at most [`ROLLBACK_POSITIONS`](crate::ROLLBACK_POSITIONS) before the furthest that the cache has reached, to
     ///   take drafts back. After a cut that went further, the count begins anew, and what lies before that cut is out of reach.
     ///
@@ -88,6 +88,14 @@ impl Cache {
                 Memory::Hashed(hash) => hash.truncate(positions),
                 Memory::Device(cache) => cache.truncate(positions),
             }
+        }
+    }
+
+    /// The last position up to `wanted` to which it can be cut back for a prefix.
+    pub(crate) fn cut(&self, wanted: u32) -> u32 {
+        match self.memory {
+            Memory::Recurrent(_) => Recurrence::cut(wanted, self.positions()),
+            _ => wanted - wanted % PAGE_POSITIONS,
         }
     }
 

@@ -1,6 +1,6 @@
 //! What everyone in a swarm must know of its model.
 
-use crate::{InputError, Precision};
+use crate::{InputError, Precision, Recurrence};
 use serde::{Deserialize, Serialize};
 
 /// A model's identity and outer shape.
@@ -24,6 +24,9 @@ pub struct ModelInfo {
     pub context: u32,
     /// A session ends once it has delivered one of these.
     pub end_tokens: Vec<u32>,
+    /// What its recurrent blocks' caches take, if it has such blocks. Only a holder needs this, and has it from the manifest.
+    #[serde(skip)]
+    pub recurrence: Option<Recurrence>,
 }
 
 impl ModelInfo {

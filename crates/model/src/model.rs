@@ -7,8 +7,8 @@ use crate::device::{Device, DeviceWeights, Offload};
 use crate::seeded::Seeded;
 use crate::text::{Text, TextSettings};
 use crate::{
-    AnswerFormat, Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels,
-    ModelError, ModelInfo, ModelSpec,
+    AnswerFormat, Block, CacheCost, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError,
+    Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
 use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
@@ -75,6 +75,7 @@ impl Model {
             vocabulary,
             context,
             end_tokens: Vec::new(),
+            recurrence: None,
         };
         Ok(Model { kernels, ..Model::new(info, origin) })
     }
@@ -384,6 +385,9 @@ impl From<Checkpoint> for Model {
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
+            recurrence: CacheCost::of_blocks(&checkpoint.manifest.config, checkpoint.manifest.precision())
+                .filter_map(CacheCost::recurrence)
+                .reduce(Recurrence::max),
         };
         Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
     }

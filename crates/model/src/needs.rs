@@ -4,7 +4,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, ModelError, Part};
+use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence};
 use relay_kernels::Format;
 use std::time::{Duration, Instant};
 
@@ -18,16 +18,43 @@ const DEVICE_BATCH: u32 = 64;
 const ROUNDS: usize = 5;
 
 /// Bytes of memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Footprint {
     /// For the weights of the largest block.
     pub block: u64,
     /// For the embedding and the head.
     pub ends: u64,
-    /// For one position of one block's attention cache.
-    pub position: u64,
+    /// For each block's cache.
+    pub caches: Vec<CacheCost>,
     /// For one position's activation, as a node saves it.
     pub activation: u64,
+}
+
+/// The memory that one block's cache takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheCost {
+    /// So many bytes for each position.
+    Position(u64),
+    /// A state for each session, and further ones now and then.
+    Recurrent(Recurrence),
+}
+
+impl CacheCost {
+    /// For all the sessions of a cache of `capacity` positions, whose pages have room for `allocated`.
+    pub fn bytes(self, capacity: u32, allocated: u64) -> u64 {
+        match self {
+            CacheCost::Position(bytes) => allocated * bytes,
+            CacheCost::Recurrent(recurrence) => recurrence.cache_bytes(capacity),
+        }
+    }
+
+    pub(crate) fn of_blocks(config: &Config, precision: Precision) -> impl Iterator<Item = CacheCost> {
+        config.layers.iter().map(move |layer| layer.attention.cache_cost(config.width, precision))
+    }
+
+    pub(crate) fn recurrence(self) -> Option<Recurrence> {
+        if let CacheCost::Recurrent(recurrence) = self { Some(recurrence) } else { None }
+    }
 }
 
 impl Footprint {
@@ -39,9 +66,20 @@ impl Footprint {
         Footprint::USEFUL_POSITIONS.min(context)
     }
 
-    /// What holding one more block of such a model takes, with a useful KV cache.
+    /// What holding one more block of such a model takes on average, with a useful KV cache.
     pub fn held_block(&self, context: u32) -> u64 {
-        self.block + u64::from(Footprint::useful_positions(context)) * self.position
+        self.block + self.all_caches(Footprint::useful_positions(context)) / self.caches.len() as u64
+    }
+
+    /// The most that one position takes in a block that has keys and values. No other block runs on a device.
+    pub fn position(&self) -> u64 {
+        let bytes = |cost: &CacheCost| if let CacheCost::Position(bytes) = *cost { bytes } else { 0 };
+        self.caches.iter().map(bytes).max().unwrap_or(0)
+    }
+
+    /// For a cache of so many positions in every block, if its pages are full.
+    pub(crate) fn all_caches(&self, positions: u32) -> u64 {
+        self.caches.iter().map(|cost| cost.bytes(positions, positions.into())).sum()
     }
 }
 
@@ -66,17 +104,17 @@ impl Speed {
 impl Model {
     /// The memory that its pieces take.
     pub fn footprint(&self) -> Footprint {
-        let position = |config: &Config| {
-            config
-                .layers
-                .iter()
-                .map(|layer| layer.attention.position_bytes(config.width, self.info().precision) as u64)
-                .max()
-                .expect("it has blocks")
+        // Sessions are charged as in the largest recurrent block, so each such block has the memory of that one.
+        let charged = |cost: CacheCost| {
+            cost.recurrence().and(self.info().recurrence).map_or(cost, CacheCost::Recurrent)
         };
+        let caches = |config| CacheCost::of_blocks(config, self.info().precision).map(charged).collect();
         let activation = (self.info().width * size_of::<f32>()) as u64;
         match &self.origin {
-            Origin::Hashed => Footprint { block: 1, ends: 0, position: 0, activation },
+            Origin::Hashed => {
+                let caches = vec![CacheCost::Position(0); self.info().blocks.into()];
+                Footprint { block: 1, ends: 0, caches, activation }
+            }
             Origin::Seeded(config) => {
                 let bytes = |tensors: Vec<Tensor>| {
                     tensors
@@ -87,7 +125,7 @@ impl Model {
                 Footprint {
                     block: bytes(config.layer_tensors(0)),
                     ends: bytes(config.embedding_tensors()) + bytes(config.head_tensors()),
-                    position: position(config),
+                    caches: caches(config),
                     activation,
                 }
             }
@@ -96,7 +134,7 @@ impl Model {
                 Footprint {
                     block: manifest.memory(Part::Block(self.largest_block())),
                     ends: manifest.memory(Part::Embedding) + manifest.memory(Part::Ends),
-                    position: position(&manifest.config),
+                    caches: caches(&manifest.config),
                     activation,
                 }
             }

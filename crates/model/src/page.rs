@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-/// Any model's KV cache can be cut back to a multiple of this many positions.
+/// A KV cache can be cut back to a multiple of this many positions. A recurrent one has [fewer such places](crate::Recurrence::cut).
 pub const PAGE_POSITIONS: u32 = 64;
 
 /// Any model's KV cache can be cut back by this many positions. See [`Cache::truncate`](crate::Cache::truncate).

@@ -81,7 +81,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let (footprint, blocks) = (model.footprint(), model.info().blocks);
     let machine = |given: ByteSize, positions| {
-        let size = Budget::new(Some(given), footprint, blocks, model.info().context).size(None, positions);
+        let size =
+            Budget::new(Some(given), footprint.clone(), blocks, model.info().context).size(None, positions);
         let (holding, cache_positions) = size.unwrap_or((Holding::Any(0), 0));
         Machine { memory_bytes: given.0, span: length(holding), cache_positions }
     };
@@ -90,7 +91,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let fit = Fit::of(machines.iter().map(|machine| machine.span).collect(), blocks);
     let missing_bytes = match fit.unheld {
         0 => 0,
-        unheld => memory(footprint, blocks, Holding::Any(unheld), wanted),
+        unheld => memory(&footprint, blocks, Holding::Any(unheld), wanted),
     };
     let holds_all = |&positions: &u32| {
         let spans = args.memory.iter().map(|&given| u32::from(machine(given, Some(positions)).span));

@@ -54,7 +54,7 @@ pub fn latent_attention_is_exact_however_its_matrices_are_stored() {
 fn a_page_of_latents_is_no_larger_than_the_cpu_s() {
     let config = latent(16, SMALL);
     let page_bytes = Geometry::of(&config).unwrap().page_bytes();
-    assert_eq!(page_bytes, 64 * config.position_bytes(32, Precision::Half));
+    assert_eq!(page_bytes as u64, config.cache_cost(32, Precision::Half).bytes(64, 64));
 }
 
 #[test]

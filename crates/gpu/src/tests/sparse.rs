@@ -19,7 +19,7 @@ pub fn rows_that_choose_are_exact_beside_rows_that_see_all() {
 fn a_choice_of_more_than_a_page_is_exact_among_more_positions_than_threads() {
     let shape = sparse(1, 70, Pairing::Neighbours, &[Q8_0, F32]);
     let pair = Pair::new(&shape);
-    let page_bytes = 64 * shape.config.layers[0].attention.position_bytes(32, Precision::Half);
+    let page_bytes = shape.config.layers[0].attention.cache_cost(32, Precision::Half).bytes(64, 64) as usize;
     assert_eq!(Geometry::of(&shape.config.layers[0].attention).unwrap().page_bytes(), page_bytes);
     let [mut short, mut long] = [(); 2].map(|()| pair.session());
     for rows in [[2, 70], [1, 1], [3, 200]] {

@@ -2,6 +2,7 @@
 
 use super::geometry::Geometry;
 use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor};
+use crate::CacheCost;
 use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
 
@@ -94,11 +95,11 @@ impl AttentionConfig {
         tensors
     }
 
-    /// The memory that one position takes in a session's KV cache.
-    pub fn position_bytes(&self, width: usize, precision: Precision) -> usize {
+    /// The memory that a session's cache takes.
+    pub fn cache_cost(&self, width: usize, precision: Precision) -> CacheCost {
         match self.projection {
-            Projection::Recurrent(recurrent) => recurrent.position_bytes(self.heads, width, precision),
-            _ => self.kv_shapes(precision).map(KvShape::position_bytes).sum(),
+            Projection::Recurrent(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
+            _ => CacheCost::Position(self.kv_shapes(precision).map(|it| it.position_bytes() as u64).sum()),
         }
     }
 

@@ -2,12 +2,13 @@
 
 use super::affine::{Affine, Norm};
 use super::delta_log::{DeltaLog, DeltaShape, DeltaStep};
-use super::recurrent_config::inputs_shape;
 use super::{AttentionConfig, Config, RecurrentConfig, Source, finite_or_nan, first, sigmoid};
-use crate::Lane;
 use crate::finite::are_within;
-use relay_kernels::{Kernels, KvCache, LARGE_TASK, Precision, share_out};
+use crate::{Lane, PAGE_POSITIONS, ROLLBACK_POSITIONS, Recurrence};
+use relay_kernels::{Kernels, LARGE_TASK, Precision, share_out};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 #[derive(Debug)]
 pub struct Recurrent {
@@ -29,11 +30,14 @@ pub struct Recurrent {
     output: Affine,
 }
 
-/// A session's state in a recurrent part. It can be cut back to any position.
+/// A session's state in a recurrent part.
 #[derive(Clone, Debug)]
 pub struct RecurrentCache {
-    /// Each position's input. The convolution needs those before a cut, and they are narrower than its channels.
-    inputs: KvCache,
+    positions: usize,
+    precision: Precision,
+    /// The rounded inputs just before each position to which it can be cut back. The convolution needs them, and they are
+    /// narrower than its channels.
+    inputs: BTreeMap<usize, Arc<[f32]>>,
     /// `[taps - 1][channels]`: the latest positions' channels, which follow from `inputs`. Empty after a cut.
     recent: Vec<f32>,
     /// For each key head.
@@ -42,18 +46,25 @@ pub struct RecurrentCache {
 
 impl RecurrentCache {
     pub fn positions(&self) -> usize {
-        self.inputs.positions()
+        self.positions
     }
 
+    /// `positions` is fewer than it holds, and one that [`Cache::truncate`](crate::Cache::truncate) allows.
     pub fn truncate(&mut self, positions: usize) {
-        self.inputs.truncate(positions);
+        self.positions = positions;
+        self.inputs.split_off(&positions);
         self.recent.clear();
         self.logs.iter_mut().for_each(|log| log.truncate(positions));
     }
 
-    /// The inputs of these positions as they were stored, one after another.
-    fn stored_inputs(&self, positions: Range<usize>, width: usize) -> impl Iterator<Item = f32> {
-        positions.flat_map(move |position| (0..width).map(move |index| self.inputs.stored(position, index)))
+    /// Forgets all inputs but so many `before` each position to which it can still be cut back.
+    fn forget_inputs(&mut self, before: usize) {
+        let settled = (self.positions as u32).saturating_sub(ROLLBACK_POSITIONS);
+        self.inputs.retain(|&position, _| {
+            let (page, last_user) =
+                ((position as u32 + 1).next_multiple_of(PAGE_POSITIONS), (position + before) as u32);
+            last_user >= settled || last_user >= page && Recurrence::cut(page, settled) == page
+        });
     }
 }
 
@@ -103,7 +114,9 @@ impl Recurrent {
 
     pub fn new_cache(&self, precision: Precision) -> RecurrentCache {
         RecurrentCache {
-            inputs: KvCache::new(inputs_shape(self.width, precision)),
+            positions: 0,
+            precision,
+            inputs: BTreeMap::new(),
             recent: Vec::new(),
             logs: vec![DeltaLog::new(self.config.delta_shape(self.heads), precision); self.config.key_heads],
         }
@@ -150,7 +163,7 @@ impl Recurrent {
         }
         let updates = self.output.apply(kernels, gated, product);
         // The cache clamps what it cannot hold. Such a row's result is wrong, and must show it.
-        let largest = runs[0].1.inputs.precision().largest_cached();
+        let largest = runs[0].1.precision.largest_cached();
         for (row, update) in rows.chunks_exact(self.width).zip(updates.chunks_exact_mut(self.width)) {
             if !are_within(row, largest) {
                 update.fill(f32::NAN);
@@ -171,11 +184,14 @@ impl Recurrent {
         let (mut inputs, mut counts) = (Vec::new(), Vec::new());
         for (run, cache) in runs.iter_mut() {
             let start = cache.positions().saturating_sub(if cache.recent.is_empty() { before } else { 0 });
-            rows[run.start * width..run.end * width]
-                .chunks_exact(width)
-                .for_each(|row| cache.inputs.push(row, &[]));
-            inputs.extend(cache.stored_inputs(start..cache.positions(), width));
-            counts.push(cache.positions() - start);
+            for row in rows[run.start * width..run.end * width].chunks_exact(width) {
+                let rounded = row.iter().map(|&float| cache.precision.as_cached(float)).collect();
+                cache.inputs.insert(cache.positions, rounded);
+                cache.positions += 1;
+            }
+            (start..cache.positions).for_each(|position| inputs.extend_from_slice(&cache.inputs[&position]));
+            counts.push(cache.positions - start);
+            cache.forget_inputs(before);
         }
         let mut all = Vec::new();
         let mut rest = &*self.channels.apply(kernels, &inputs, &mut all);

@@ -2,7 +2,9 @@
 
 use super::delta_log::DeltaShape;
 use super::{Tensor, check_sizes};
-use relay_kernels::{KvShape, Precision};
+use crate::recurrence::FOLDED_POSITIONS;
+use crate::{PAGE_POSITIONS, ROLLBACK_POSITIONS, Recurrence};
+use relay_kernels::Precision;
 use serde::{Deserialize, Serialize};
 
 /// The gated delta rule, as in Qwen3.5. Its value heads are the attention's `heads`.
@@ -51,10 +53,18 @@ impl RecurrentConfig {
         ]
     }
 
-    /// The memory that one position takes in a session's cache.
-    pub fn position_bytes(&self, heads: usize, width: usize, precision: Precision) -> usize {
-        inputs_shape(width, precision).position_bytes()
-            + self.key_heads * self.delta_shape(heads).position_bytes(precision)
+    /// The memory that a session's cache takes.
+    pub fn recurrence(&self, heads: usize, width: usize, precision: Precision) -> Recurrence {
+        let (shape, before, float) = (self.delta_shape(heads), self.taps - 1, size_of::<f32>());
+        // Inputs stay for drafts, and before each page of the live log.
+        let inputs =
+            ROLLBACK_POSITIONS as usize + before * (1 + (FOLDED_POSITIONS / PAGE_POSITIONS) as usize);
+        Recurrence {
+            page: (self.key_heads * shape.page_bytes(precision)) as u64,
+            fold_entries: shape.fold_entries() as u32,
+            window: ((inputs * width + before * self.channels(heads)) * float) as u64,
+            kept: (self.key_heads * shape.kept_bytes(precision) + before * width * float) as u64,
+        }
     }
 
     /// Of all queries, then all keys, then all values.
@@ -65,9 +75,4 @@ impl RecurrentConfig {
     pub(super) fn delta_shape(&self, heads: usize) -> DeltaShape {
         DeltaShape { key_width: self.key_width, value_width: self.value_width, group: heads / self.key_heads }
     }
-}
-
-/// A part's inputs are cached as keys that have no values of their own.
-pub fn inputs_shape(width: usize, precision: Precision) -> KvShape {
-    KvShape { key_width: width, value_width: 1, value_is_in_key: true, precision }
 }

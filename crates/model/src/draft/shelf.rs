@@ -1,7 +1,7 @@
 //! Bounds the KV caches of a small model, and keeps those of finished sessions for their conversations' next turns.
 
 use super::shared_prefix;
-use crate::{Cache, PAGE_POSITIONS, ROLLBACK_POSITIONS};
+use crate::{Cache, CacheRoom, ROLLBACK_POSITIONS};
 use std::collections::VecDeque;
 
 /// Each new session compares its prompt with all of them. The oldest gives way.
@@ -17,6 +17,7 @@ pub struct Read {
 }
 
 pub struct Shelf {
+    room: CacheRoom,
     /// The positions that neither a live session nor a kept one has. Shared pages count for each.
     free: usize,
     /// Each with its scope, oldest first.
@@ -33,7 +34,7 @@ impl Read {
     /// Keeps at most `kept` tokens.
     pub fn truncate(&mut self, mut kept: usize) {
         if kept < self.earliest {
-            kept -= kept % PAGE_POSITIONS as usize;
+            kept = self.caches.iter().fold(kept as u32, |kept, cache| cache.cut(kept)) as usize;
             self.earliest = kept;
         }
         self.tokens.truncate(kept);
@@ -42,13 +43,20 @@ impl Read {
 }
 
 impl Shelf {
-    pub fn new(positions: usize) -> Shelf {
-        Shelf { free: positions, kept: VecDeque::new() }
+    pub fn new(room: CacheRoom) -> Shelf {
+        Shelf { room, free: room.capacity as usize, kept: VecDeque::new() }
+    }
+
+    /// The positions that are counted for a cache of this `length`.
+    pub fn charge(&self, length: usize) -> usize {
+        self.room.taken_by(length as u32) as usize
     }
 
     /// Gives a live session so many more positions, if need be those of kept ones.
     pub fn take(&mut self, positions: usize) -> bool {
-        if positions > self.free + self.kept.iter().map(|(_, read)| read.tokens.len()).sum::<usize>() {
+        if positions
+            > self.free + self.kept.iter().map(|(_, read)| self.charge(read.tokens.len())).sum::<usize>()
+        {
             return false;
         }
         while self.free < positions {
@@ -62,7 +70,7 @@ impl Shelf {
     pub fn give_back(&mut self, positions: usize, scope: u64, read: Option<Read>) {
         self.free += positions;
         if let Some(read) = read {
-            self.free -= read.tokens.len();
+            self.free -= self.charge(read.tokens.len());
             self.kept.push_back((scope, read));
         }
         if self.kept.len() > MOST_KEPT {
@@ -81,6 +89,6 @@ impl Shelf {
     }
 
     fn drop_oldest(&mut self) {
-        self.free += self.kept.pop_front().map_or(0, |(_, read)| read.tokens.len());
+        self.free += self.kept.pop_front().map_or(0, |(_, read)| self.charge(read.tokens.len()));
     }
 }

@@ -4,7 +4,7 @@ use super::Draft;
 use super::shelf::{Read, Shelf};
 use crate::gumbel::Noise;
 use crate::sandbox::lock;
-use crate::{Blocks, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane};
+use crate::{Blocks, CacheRoom, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane, last_that};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{Arc, Mutex};
 
@@ -38,8 +38,10 @@ pub struct Reading {
 
 impl SmallModel {
     pub fn load(model: Model) -> Result<SmallModel, ModelError> {
-        let position_bytes = model.footprint().position * u64::from(model.info().blocks);
-        let shelf = Mutex::new(Shelf::new((MOST_CACHE_BYTES / position_bytes.max(1)) as usize));
+        let footprint = model.footprint();
+        let capacity =
+            last_that(0..=u32::MAX, |it| footprint.all_caches(it) <= MOST_CACHE_BYTES).unwrap_or(0);
+        let shelf = Mutex::new(Shelf::new(CacheRoom { capacity, recurrence: model.info().recurrence }));
         let model = Arc::new(model);
         let mut blocks = Blocks::new(model.clone());
         blocks.hold(0..model.info().blocks)?;
@@ -85,7 +87,8 @@ impl Reading {
         let mut shelf = lock(&self.small.shelf);
         // First, since making room may drop the very turn that this one follows.
         let earlier = self.read.is_none().then(|| shelf.find(self.scope, text)).flatten();
-        let more = text.len().next_multiple_of(PAGE_POSITIONS as usize).saturating_sub(self.room);
+        let more =
+            shelf.charge(text.len().next_multiple_of(PAGE_POSITIONS as usize)).saturating_sub(self.room);
         if more > 0 && !shelf.take(more) {
             return false;
         }

@@ -143,7 +143,7 @@ fn a_quantised_model_caches_and_sends_sixteen_bits_a_value() {
     let dir = tempdir().unwrap();
     let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
     // Two heads of 64, for keys and for values.
-    assert_eq!((model.footprint().position, model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
+    assert_eq!((model.footprint().position(), model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
     let outputs = forward(&model, embed(&model, &[1, 2, 3]));
     assert!(outputs.into_iter().all(|output| ShortFloat::exactly(output).is_some()));
 }

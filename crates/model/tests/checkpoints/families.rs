@@ -4,7 +4,7 @@
 use crate::common::{self, embed, forward, step};
 use crate::{configure, copy_of, open};
 use half::bf16;
-use relay_model::{Checkpoint, Kernels, Lane, Model, PAGE_POSITIONS};
+use relay_model::{CacheCost, Checkpoint, Kernels, Lane, Model, PAGE_POSITIONS, Recurrence};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -131,18 +131,22 @@ fn every_family_takes_drafts_back_without_a_trace() {
     }
 }
 
-/// A follow-up starts from a clone that is cut back, while the original may go on.
+/// A follow-up starts from a clone that is cut back, while the original may go on. `recurrent.rs` has longer sessions.
 #[test]
 fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
     for case in cases() {
         let model = case.open(Kernels::best());
         let (mut inputs, width) = (embed(&model, &case.tokens), model.info().width);
-        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+        for (index, block) in
+            (0..model.info().blocks).map(|index| model.load_block(index).unwrap()).enumerate()
+        {
             let (mut whole, mut outputs) = (block.new_cache(), inputs.clone());
             step(&block, &mut whole, &mut outputs);
-            for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize) {
+            let is_recurrent = matches!(model.footprint().caches[index], CacheCost::Recurrent(_));
+            let can_reach = |cut| !is_recurrent || Recurrence::cut(cut, whole.positions()) == cut;
+            for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize).filter(|&cut| can_reach(cut)) {
                 let [mut astray, mut clone] = [whole.clone(), whole.clone()];
-                astray.truncate(cut / 2);
+                astray.truncate(if is_recurrent { cut } else { cut / 2 });
                 step(&block, &mut astray, &mut inputs[..9 * width].to_vec());
                 clone.truncate(cut);
                 let mut rest = inputs[cut as usize * width..].to_vec();

@@ -8,6 +8,7 @@ mod families;
 mod folders;
 mod multimodal;
 mod not_finite;
+mod recurrent;
 mod refusals;
 mod text;
 mod tiny;

@@ -87,7 +87,7 @@ impl Admission {
         let reserve_share =
             if applicant.is_continued { self.cache_reserve_share } else { self.reserve_share };
         let kept = match is_repair {
-            true => older.map(|it| u64::from(it.expected_length)).sum(),
+            true => older.map(|it| u64::from(store.room().taken_by(it.expected_length))).sum(),
             false => (reserve_share * self.capacity as f32) as u64,
         };
         let growth = Growth::from(demand);
@@ -208,7 +208,11 @@ mod tests {
     use std::cmp::Reverse;
 
     use super::super::kv_store::Standing;
+    use relay_model::CacheRoom;
+
     use super::*;
+
+    const ROOM: CacheRoom = CacheRoom { capacity: 1000, recurrence: None };
     use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
 
     const ALL: Span = Span::new(0, 2);
@@ -242,7 +246,7 @@ mod tests {
 
     /// A cache of 1,000 positions, with one replica that has computed so many of its 500.
     fn half_full(computed: u32) -> KvStore<u8> {
-        let mut store = KvStore::new(2, 1000);
+        let mut store = KvStore::new(2, ROOM);
         let growth = demand(500, 0).into();
         store.insert(0, ALL, Standing::Running { admitted: Reverse(Time::ZERO), growth });
         store.resize(0, computed, 0);
@@ -258,7 +262,7 @@ mod tests {
         );
         assert_eq!(admission.check(&half_full(500), &applicant(Class::Repair, 490, 0)), Ok(()));
         assert_eq!(
-            admission.check(&KvStore::<u8>::new(2, 1000), &applicant(Class::Prefill, 1000, 0)),
+            admission.check(&KvStore::<u8>::new(2, ROOM), &applicant(Class::Prefill, 1000, 0)),
             Ok(())
         );
     }

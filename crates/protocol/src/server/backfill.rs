@@ -70,6 +70,7 @@ mod tests {
             shortest_hop: 8,
             spare_ms: f32::INFINITY,
             standby_room: 0,
+            cache: Default::default(),
         };
         let budget = Budget { cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 }, conditions };
         let mut backfill = Backfill::default();

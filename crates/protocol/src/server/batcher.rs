@@ -470,7 +470,8 @@ impl Batcher {
                 return Turn::Used(0.0);
             }
             if replica.spec.role == Role::Standby {
-                conditions.standby_room -= rows;
+                let taken = |positions| conditions.cache.taken_by(positions);
+                conditions.standby_room -= taken(replica.begun + rows) - taken(replica.begun);
             }
             used_ms += rows as f32 * row_ms;
             batch.push((id, replica.begin(now, rows)));
@@ -527,7 +528,7 @@ fn ready_rows(replica: &Replica) -> u32 {
 /// A standby that finds no room in the KV cache only keeps its inputs.
 fn computable(replica: &Replica, conditions: Conditions) -> u32 {
     ready_rows(replica).min(if replica.spec.role == Role::Standby {
-        conditions.standby_room
+        conditions.cache.growth_within(replica.begun, conditions.standby_room)
     } else {
         u32::MAX
     })

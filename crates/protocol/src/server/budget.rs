@@ -1,5 +1,7 @@
 //! How much bulk a batch takes, by what it costs the decode steps that wait for it.
 
+use relay_model::CacheRoom;
+
 use crate::limits::{LONGEST_BULK_BATCH, LONGEST_TOKEN};
 use crate::time::to_ms;
 use crate::{Class, Cost, Span};
@@ -34,6 +36,8 @@ pub(crate) struct Conditions {
     pub spare_ms: f32,
     /// The positions that standbys may add to the KV cache: none while the peer sheds optional work.
     pub standby_room: u32,
+    /// How that room is counted.
+    pub cache: CacheRoom,
 }
 
 /// The sizes of batches at some cost, under some conditions.
@@ -146,6 +150,7 @@ mod tests {
             shortest_hop: 8,
             spare_ms: f32::INFINITY,
             standby_room: 0,
+            cache: Default::default(),
         };
         Budget { cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 }, conditions }
     }

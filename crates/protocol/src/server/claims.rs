@@ -154,10 +154,11 @@ impl Server {
         let is_open = !self.admission.has_starving() && !self.is_saturated();
         let kept = self.admission.kept_from_newcomers(self.table.store().awaited(self.span));
         let free = if peak == 0 { spare } else { spare.saturating_sub(kept) };
+        let longest = |room: u64| self.table.store().room().growth_within(0, room as u32);
         self.load = Load {
             cost: self.batcher.speed.cost(),
-            free_positions: if is_open { free as u32 } else { 0 },
-            spare_positions: spare as u32,
+            free_positions: if is_open { longest(free) } else { 0 },
+            spare_positions: longest(spare),
             cache_share: self.table.claimed_share(self.span),
             rows_share: self.rows_share(),
             sessions: self.steady.sessions,

@@ -46,7 +46,10 @@ impl Server {
         if self.batcher.is_running() || self.span.is_empty() {
             return;
         }
-        if self.self_test.is_due(now) && self.table.store().unused(self.span) >= self_test::POSITIONS {
+        let store = self.table.store();
+        if self.self_test.is_due(now)
+            && store.unused(self.span) >= store.room().taken_by(self_test::POSITIONS)
+        {
             return self.start_self_test(now);
         }
         let conditions = self.conditions();
@@ -65,10 +68,11 @@ impl Server {
     }
 
     fn start_self_test(&mut self, now: Time) {
-        let jobs =
-            self.self_test.start(now, self.span, self.model.width, self.table.store().unused(self.span));
+        let store = self.table.store();
+        let [page, last] = [PAGE_POSITIONS, self_test::POSITIONS].map(|it| store.room().taken_by(it));
+        let jobs = self.self_test.start(now, self.span, self.model.width, store.unused(self.span) / page);
         let inputs = jobs.len() as u32 / u32::from(self.span.len());
-        self.make_room(now, self.span, (inputs - 1) * PAGE_POSITIONS + self_test::POSITIONS);
+        self.make_room(now, self.span, (inputs - 1) * page + last);
         let slots: Vec<_> = jobs.iter().map(|job| job.slot).collect();
         self.batcher.start(now, Vec::new(), &jobs);
         self.out.outbox.push(now, Output::Work(Work::Batch(jobs)));
@@ -83,6 +87,7 @@ impl Server {
             steps_per_ms: self.steady.decoding_steps_per_ms,
             shortest_hop: self.steady.shortest_hop.unwrap_or(self.span.len()),
             spare_ms: f32::INFINITY,
+            cache: self.table.store().room(),
             // The reserve is for the sessions of holders that may be lost, and so for their standbys too.
             standby_room: if self.lag.is_busy() {
                 0

@@ -181,9 +181,9 @@ impl Server {
         replica.hook(&self.model, hooks);
         if let Some(parent) = parent {
             let is_kept = self.table.keep_parent(now, parent, open.span);
+            let taken = self.table.store().room().taken_by(parent.computed);
             while is_kept
-                && let Some(victim) =
-                    self.table.store().victim_other_than(parent.id, open.span, parent.computed)
+                && let Some(victim) = self.table.store().victim_other_than(parent.id, open.span, taken)
             {
                 self.evict(now, victim, Refusal::Full(open.span));
             }

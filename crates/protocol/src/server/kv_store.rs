@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::hash::Hash;
 use std::time::Duration;
 
-use relay_model::PAGE_POSITIONS;
+use relay_model::{CacheRoom, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 
 use super::grant::{Grant, Growth, PACE_TOLERANCE};
@@ -29,6 +29,7 @@ pub fn allocated_positions(capacity: u32) -> u64 {
 }
 
 pub(super) struct KvStore<K> {
+    room: CacheRoom,
     capacity: u64,
     entries: FxHashMap<K, Entry>,
     /// What all entries are [charged](Self::charge) in each block of the model.
@@ -129,17 +130,22 @@ struct Tenant {
 }
 
 impl<K: Copy + Ord + Hash> KvStore<K> {
-    pub fn new(blocks: u16, capacity: u32) -> KvStore<K> {
+    pub fn new(blocks: u16, room: CacheRoom) -> KvStore<K> {
         let columns = vec![0; blocks.into()];
         let entries = FxHashMap::default();
         KvStore {
-            capacity: capacity.into(),
+            room,
+            capacity: room.capacity.into(),
             entries,
             used: columns.clone(),
             retained: columns.clone(),
             awaited: columns,
             saved_rows: 0,
         }
+    }
+
+    pub fn room(&self) -> CacheRoom {
+        self.room
     }
 
     pub fn insert(&mut self, key: K, span: Span, standing: Standing) {
@@ -181,11 +187,12 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     /// The room that a replica of so many positions takes. That is more than its positions if it wastes more of its last page
-    /// than the spare memory allows for, as a short one does. A lone replica that fits by its positions always fits.
+    /// than the spare memory allows for, as a short one does, or by a recurrent state. A lone replica that fits by its positions
+    /// always fits.
     pub fn charge(&self, positions: u32) -> u32 {
         let allocated = u64::from(positions).next_multiple_of(PAGE_POSITIONS.into());
         let by_pages = (allocated * POSITIONS_PER_SPARE).div_ceil(POSITIONS_PER_SPARE + 1);
-        positions.max(by_pages.min(self.capacity) as u32)
+        self.room.taken_by(positions).max(by_pages.min(self.capacity) as u32)
     }
 
     pub fn remove(&mut self, key: K) {
@@ -355,7 +362,8 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             for tenant in tenants.iter().filter(|it| it.lingers || it.left >= Some(from)) {
                 let length = tenant.length + tenant.left.unwrap_or(0).min((to as f32 * tenant.speed) as u32);
                 // A stalled replica reserves no more than it holds, or one row would keep a whole page from others.
-                let positions = if tenant.left.is_some() { self.charge(length) } else { length };
+                let positions =
+                    if tenant.left.is_some() { self.charge(length) } else { self.room.taken_by(length) };
                 let shared = tenant.span.intersect(span);
                 saved_rows += u64::from(length);
                 if !shared.is_empty() {
@@ -399,7 +407,7 @@ mod tests {
     }
 
     fn holding(entries: &[(Span, u32, Standing)]) -> KvStore<usize> {
-        let mut store = KvStore::new(2, 1000);
+        let mut store = KvStore::new(2, CacheRoom { capacity: 1000, recurrence: None });
         for (key, &(span, positions, standing)) in entries.iter().enumerate() {
             store.insert(key, span, standing);
             store.resize(key, positions, 0);
@@ -436,7 +444,8 @@ mod tests {
         for (capacity, length) in
             [10, 70, 1000, 5000].into_iter().flat_map(|it| (1..=it).map(move |n| (it, n)))
         {
-            let fit = capacity / KvStore::<u8>::new(1, capacity).charge(length);
+            let fit =
+                capacity / KvStore::<u8>::new(1, CacheRoom { capacity, recurrence: None }).charge(length);
             let allocated = u64::from(fit * length.next_multiple_of(PAGE_POSITIONS));
             assert!(fit >= 1 && allocated <= allocated_positions(capacity), "{length} in {capacity}");
         }

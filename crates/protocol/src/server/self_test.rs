@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use relay_model::{PAGE_POSITIONS, question};
+use relay_model::question;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{challenge, *};
@@ -81,9 +81,9 @@ impl SelfTest {
             || now >= if self.waiting.is_empty() { self.measure_at } else { self.rested }
     }
 
-    /// The jobs of a run, in a KV cache with `room` for so many positions. Each block has its own, so that any two holders can be
+    /// The jobs of a run, in a KV cache with so many `free_pages`. Each block has its own, so that any two holders can be
     /// compared wherever they overlap. The answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
-    pub fn start(&mut self, now: Time, span: Span, width: usize, room: u32) -> Vec<Job> {
+    pub fn start(&mut self, now: Time, span: Span, width: usize, free_pages: u32) -> Vec<Job> {
         let count = POSITIONS as usize * width;
         let job = |nth: u8, block: u16, values| {
             Job::new(Slot::of_self_test(nth, block), Span::new(block, block + 1), 0, POSITIONS, values)
@@ -91,7 +91,7 @@ impl SelfTest {
         let is_of_challenges = self.are_challenges_due(now);
         let (askers, mut jobs);
         if is_of_challenges {
-            askers = self.take_challenges((room / PAGE_POSITIONS).clamp(1, CHALLENGES_PER_RUN));
+            askers = self.take_challenges(free_pages.clamp(1, CHALLENGES_PER_RUN));
             jobs = Vec::new();
             for (nth, (&asker, &stamp)) in (0..).zip(&askers) {
                 let input = challenge::input(asker, stamp, count);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use relay_model::PAGE_POSITIONS;
+use relay_model::{CacheRoom, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 
 use super::grant::Growth;
@@ -25,13 +25,13 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub fn new(blocks: u16, capacity: u32) -> Table {
+    pub fn new(blocks: u16, room: CacheRoom) -> Table {
         Table {
             live: Replicas::default(),
             retained: Replicas::default(),
             retention: Retention::default(),
-            store: KvStore::new(blocks, capacity),
-            capacity,
+            store: KvStore::new(blocks, room),
+            capacity: room.capacity,
             last_slot: 0,
         }
     }
@@ -63,7 +63,7 @@ impl Table {
     pub fn claimed_positions(&self, span: Span) -> Vec<u64> {
         let mut claimed = vec![0; span.end.into()];
         for replica in self.claimants() {
-            let positions = u64::from(replica.claimed_positions());
+            let positions = u64::from(self.store.room().taken_by(replica.claimed_positions()));
             replica.open.span.intersect(span).indices().for_each(|block| claimed[block] += positions);
         }
         claimed
@@ -103,14 +103,15 @@ impl Table {
         if !parent.is_kept && parent.id.session != id.session {
             self.retention.on_continued(retained.map(|it| now - it.lease.progressed()));
         }
-        retained?.heritage(open, parent)
+        retained?.heritage(open, parent, self.store.room().recurrence.is_some())
     }
 
     /// Whether a parent that should be kept has room beside its copy. A copy may take the room of other retained replicas, and of
     /// nothing else.
     pub fn keep_parent(&mut self, now: Time, parent: Heritage, span: Span) -> bool {
-        let is_kept =
-            parent.is_kept && self.store.unused(span) >= self.retained[&parent.id].begun + parent.computed;
+        let taken = |positions| self.store.room().taken_by(positions);
+        let is_kept = parent.is_kept
+            && self.store.unused(span) >= taken(self.retained[&parent.id].begun) + taken(parent.computed);
         if is_kept {
             self.store.touch(parent.id, now);
         }

@@ -74,16 +74,16 @@ impl Bench {
     }
 
     pub fn striding(id: NodeId, span: Span, step_ms: f32, cache_positions: u32, stride: u16) -> Bench {
-        let config = PeerConfig {
-            node: node_config(id, Vec::new()),
-            address: contact(id).address,
-            holding: Holding::Pinned(span),
+        let config = peer_config(id, span);
+        Bench::serving(PeerConfig {
             cache_positions,
-            cost: Cost { step_ms, position_ms: 0.05, context_ms: 0.0 },
+            cost: Cost { step_ms, ..config.cost },
             stride,
-            started_ms: 1_000_000,
-            has_run_before: false,
-        };
+            ..config
+        })
+    }
+
+    pub fn serving(config: PeerConfig) -> Bench {
         let mut bench = Bench {
             peer: Peer::new(Time::ZERO, config),
             now: Time::ZERO,
@@ -232,6 +232,19 @@ impl Bench {
             }
             self.peer.handle(self.now, Input::Computed(computed));
         }
+    }
+}
+
+pub fn peer_config(id: NodeId, span: Span) -> PeerConfig {
+    PeerConfig {
+        node: node_config(id, Vec::new()),
+        address: contact(id).address,
+        holding: Holding::Pinned(span),
+        cache_positions: CACHE,
+        cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
+        stride: 1,
+        started_ms: 1_000_000,
+        has_run_before: false,
     }
 }
 

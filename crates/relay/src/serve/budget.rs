@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use relay_model::device::{Device, DeviceMemory};
-use relay_model::{Footprint, Part};
+use relay_model::{CacheCost, Footprint, Part, last_that};
 use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION, allocated_positions};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -57,8 +57,10 @@ impl Budget {
     fn needed(&self, holding: Holding, positions: u32) -> u64 {
         let on_gpu =
             self.gpu.as_ref().map_or(0, |gpu| length(holding).saturating_sub(self.blocks - gpu.blocks));
-        let block = self.footprint.block + allocated_positions(positions) * self.footprint.position;
-        memory(self.footprint, self.blocks, holding, positions) - u64::from(on_gpu) * block
+        let caches = |holding| cache_memory(&self.footprint, holding, positions);
+        let on_cpu = caches(holding).min(u64::from(length(holding) - on_gpu) * caches(Holding::Any(1)));
+        let spared = u64::from(on_gpu) * self.footprint.block + caches(holding) - on_cpu;
+        memory(&self.footprint, self.blocks, holding, positions) - spared
     }
 
     /// How many blocks each GPU could hold, with a cache of so many positions.
@@ -68,7 +70,7 @@ impl Budget {
 
     fn room_on(&self, gpu: &DeviceMemory, positions: u32) -> u16 {
         let blocks =
-            gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, self.footprint, positions);
+            gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, &self.footprint, positions);
         blocks.min(self.blocks.into()) as u16
     }
 
@@ -78,8 +80,8 @@ impl Budget {
         let (blocks, first) = (length(holding).min(*blocks), &each[0]);
         let room: usize = each.iter().map(|gpu| usize::from(self.room_on(gpu, positions))).sum();
         // No block lies across two GPUs, so nearly one's worth may go unused on each but the last.
-        let unused = (each.len() as u64 - 1) * with_cache(first, self.footprint, positions);
-        let needed = device_memory(each, self.footprint, blocks, positions) + unused;
+        let unused = (each.len() as u64 - 1) * with_cache(first, &self.footprint, positions);
+        let needed = device_memory(each, &self.footprint, blocks, positions) + unused;
         (room < blocks.into() || first.free < first.head + first.working)
             .then(|| [needed, each.iter().map(|gpu| gpu.free).sum()])
     }
@@ -90,14 +92,14 @@ impl Budget {
             self.needed(holding, positions) <= self.bytes && self.gpu_shortage(holding, positions).is_none()
         };
         let useful = positions.unwrap_or(Footprint::useful_positions(self.context).max(LEAST_POSITIONS));
-        let longest = || (1..=self.blocks).rfind(|&len| fits(Holding::Any(len), useful));
+        let longest = || last_that(1..=self.blocks.into(), |len| fits(Holding::Any(len as u16), useful));
         let chosen = match holding {
             Some(Holding::Any(len)) => Holding::Any(len.min(self.blocks)),
             Some(pinned) => pinned,
-            None => Holding::Any(longest().unwrap_or(1)),
+            None => Holding::Any(longest().unwrap_or(1) as u16),
         };
         let most = self.context.clamp(MOST_POSITIONS, LONGEST_CONTEXT);
-        let largest = || (LEAST_POSITIONS..=most).rfind(|&positions| fits(chosen, positions));
+        let largest = || last_that(LEAST_POSITIONS..=most, |positions| fits(chosen, positions));
         let positions = positions.or_else(largest).unwrap_or(LEAST_POSITIONS);
         let refusal = |bytes: [u64; 2], whose: &str, advice: &str| {
             let ([needed, given], span) = (bytes.map(|bytes| ByteSize(bytes).display().si()), length(chosen));
@@ -115,27 +117,40 @@ impl Budget {
 }
 
 /// The most that the program, weights, KV caches and saved activations will take, in a model of `blocks`.
-pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u32) -> u64 {
+pub fn memory(footprint: &Footprint, blocks: u16, holding: Holding, positions: u32) -> u64 {
     let may_hold_an_end = match holding {
         Holding::Any(len) => len > 0,
         Holding::Pinned(span) => span.start == 0 || span.end == blocks,
     };
-    let block = footprint.block + allocated_positions(positions) * footprint.position;
+    let held = u64::from(length(holding)) * footprint.block + cache_memory(footprint, holding, positions);
     let activations = u64::from(positions) * SAVED_ROWS_PER_POSITION * footprint.activation;
     // Room for one more block holds a block's file while it is repacked, and at other times a batch's buffers.
     let once = if length(holding) > 0 { PROGRAM_BYTES + activations + footprint.block } else { 0 };
-    u64::from(length(holding)) * block + u64::from(may_hold_an_end) * footprint.ends + once
+    held + u64::from(may_hold_an_end) * footprint.ends + once
+}
+
+/// What the caches of the held blocks take, each at its own cost. A peer that chooses its span may come to hold the dearest.
+fn cache_memory(footprint: &Footprint, holding: Holding, positions: u32) -> u64 {
+    let mut sums = vec![0];
+    let bytes = |cost: &CacheCost| cost.bytes(positions, allocated_positions(positions));
+    footprint.caches.iter().for_each(|cost| sums.push(sums[sums.len() - 1] + bytes(cost)));
+    let mut spans = sums.iter().zip(sums.iter().skip(length(holding).into())).map(|(start, end)| end - start);
+    match holding {
+        Holding::Any(_) => spans.max(),
+        Holding::Pinned(span) => spans.nth(span.start.into()),
+    }
+    .expect("the model has the blocks that are held")
 }
 
 /// The most that so many blocks will take of these GPUs together, with their KV caches, the head and a batch.
-pub fn device_memory(gpus: &[DeviceMemory], footprint: Footprint, blocks: u16, positions: u32) -> u64 {
+pub fn device_memory(gpus: &[DeviceMemory], footprint: &Footprint, blocks: u16, positions: u32) -> u64 {
     u64::from(blocks) * with_cache(&gpus[0], footprint, positions)
         + gpus.iter().map(|gpu| gpu.head + gpu.working).sum::<u64>()
 }
 
 /// What one block takes of a GPU.
-fn with_cache(gpu: &DeviceMemory, footprint: Footprint, positions: u32) -> u64 {
-    gpu.block + allocated_positions(positions) * footprint.position
+fn with_cache(gpu: &DeviceMemory, footprint: &Footprint, positions: u32) -> u64 {
+    gpu.block + allocated_positions(positions) * footprint.position()
 }
 
 pub fn length(holding: Holding) -> u16 {
@@ -160,12 +175,14 @@ mod tests {
     use super::*;
 
     /// About a 70B model's at four bits. A block with a useful cache takes 567 MB, and that cache's activations 1,074 MB.
-    const FOOTPRINT: Footprint =
-        Footprint { block: 500_000_000, ends: 1_500_000_000, position: 4096, activation: 32_768 };
+    fn footprint() -> Footprint {
+        let caches = vec![CacheCost::Position(4096); 80];
+        Footprint { block: 500_000_000, ends: 1_500_000_000, caches, activation: 32_768 }
+    }
 
     /// With `megabytes` beyond what the program takes.
     fn size(megabytes: u64, holding: Option<Holding>, positions: Option<u32>) -> Option<(Holding, u32)> {
-        Budget::new(Some(ByteSize::mb(megabytes) + PROGRAM_BYTES), FOOTPRINT, 80, 32_768)
+        Budget::new(Some(ByteSize::mb(megabytes) + PROGRAM_BYTES), footprint(), 80, 32_768)
             .size(holding, positions)
             .ok()
     }
@@ -178,6 +195,14 @@ mod tests {
         assert_eq!(size(2550, None, None), None);
     }
 
+    #[test]
+    fn each_block_s_cache_is_charged_its_own_cost() {
+        let footprint = Footprint { caches: [1, 1, 100, 10].map(CacheCost::Position).into(), ..footprint() };
+        let bytes = |holding| cache_memory(&footprint, holding, 1024) / allocated_positions(1024);
+        assert_eq!([0, 1, 2, 4].map(|len| bytes(Holding::Any(len))), [0, 100, 110, 112]);
+        assert_eq!([0, 1, 2].map(|start| bytes(Holding::Pinned(Span::new(start, start + 2)))), [2, 101, 110]);
+    }
+
     /// A machine of 8 GB, whose GPUs have so many each, and take so many of the 80 blocks.
     fn with_gpus(gigabytes: &[u64], blocks: u16) -> Budget {
         let each = gigabytes.iter().enumerate().map(|(index, &gigabytes)| DeviceMemory {
@@ -188,7 +213,7 @@ mod tests {
         });
         Budget {
             gpu: Some(GpuBudget { each: each.collect(), blocks }),
-            ..Budget::new(Some(ByteSize::gb(8)), FOOTPRINT, 80, 32_768)
+            ..Budget::new(Some(ByteSize::gb(8)), footprint(), 80, 32_768)
         }
     }
 
@@ -203,7 +228,7 @@ mod tests {
     #[test]
     fn a_short_context_leaves_room_for_blocks_and_a_long_one_gets_a_cache_that_holds_it() {
         let size = |gigabytes, context| {
-            Budget::new(Some(ByteSize::gb(gigabytes)), FOOTPRINT, 80, context).size(None, None).unwrap()
+            Budget::new(Some(ByteSize::gb(gigabytes)), footprint(), 80, context).size(None, None).unwrap()
         };
         assert_eq!([4096, 32_768].map(|context| length(size(8, context).0)), [10, 8]);
         assert_eq!(size(900, 131_072), (Holding::Any(80), 131_072));

@@ -112,8 +112,22 @@ fn qwen3_5_397b() {
         "num_experts": 512, "num_experts_per_tok": 10, "moe_intermediate_size": 1024, "shared_expert_intermediate_size": 1024,
     });
     let config = published(std::slice::from_ref(&own)).unwrap();
-    let bytes = |block: usize| config.layers[block].attention.position_bytes(config.width, Precision::Half);
-    assert_eq!((billions(&config), bytes(0), bytes(3)), (394, 39_104, 2048));
+    let cost = |block: usize| config.layers[block].attention.cache_cost(config.width, Precision::Half);
+    let kept = cost(0).recurrence().map(|it| it.kept);
+    assert_eq!((billions(&config), kept, cost(3)), (394, Some(2_146_304), crate::CacheCost::Position(2048)));
     assert_eq!(published(&[own.clone(), json!({"layer_types": "absent"})]), Ok(config));
     assert_names(published(&[own, json!({"output_gate_type": "sigmoid"})]), "output_gate_type");
+}
+
+#[test]
+fn the_caches_of_qwen3_5_27b_take_24_gb_for_131_072_positions() {
+    let own = json!({
+        "model_type": "qwen3_5_text", "num_hidden_layers": 64, "hidden_size": 5120, "intermediate_size": 17_408,
+        "max_position_embeddings": 262_144, "full_attention_interval": 4, "rope_theta": 1e7, "partial_rotary_factor": 0.25,
+        "num_attention_heads": 24, "num_key_value_heads": 4, "head_dim": 256, "linear_conv_kernel_dim": 4,
+        "linear_num_key_heads": 16, "linear_num_value_heads": 48, "linear_key_head_dim": 128, "linear_value_head_dim": 128,
+    });
+    let config = published(&[own]).unwrap();
+    let costs = crate::CacheCost::of_blocks(&config, Precision::Half);
+    assert_eq!(costs.map(|cost| cost.bytes(131_072, 147_456)).sum::<u64>().div_ceil(1_000_000_000), 24);
 }

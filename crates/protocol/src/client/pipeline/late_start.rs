@@ -44,6 +44,7 @@ impl HopTime {
                 shortest_hop,
                 spare_ms: f32::INFINITY,
                 standby_room: 0,
+                cache: Default::default(),
             };
             let budget = Budget { cost: load.cost, conditions };
             // Where steps leave gaps, each has a batch to itself.

@@ -1,6 +1,6 @@
 //! What a new replica takes over from a closed one.
 
-use relay_model::PAGE_POSITIONS;
+use relay_model::{PAGE_POSITIONS, Recurrence};
 
 use super::Replica;
 use crate::activation_log::ActivationLog;
@@ -22,13 +22,14 @@ pub(in crate::server) struct Logs(ActivationLog, ActivationLog, Option<Activatio
 
 impl Replica {
     /// What it can give a new replica that names it as its `parent`, if that is anything.
-    pub fn heritage(&self, open: &Open, parent: Parent) -> Option<Heritage> {
+    pub fn heritage(&self, open: &Open, parent: Parent, is_recurrent: bool) -> Option<Heritage> {
         let common = parent.positions.min(open.limit - 1);
         // Outputs that the child must send have to be in its log.
         let has_outputs = self.outputs.base() == open.outputs_from;
         let most = if has_outputs { common } else { common.min(open.outputs_from) };
         let computed = match self.open.span == open.span {
             true if most >= self.begun && self.begun == self.computed => self.computed,
+            true if is_recurrent => Recurrence::cut(most.min(self.computed), self.begun),
             true => most.min(self.computed) / PAGE_POSITIONS * PAGE_POSITIONS,
             false => 0,
         };
