@@ -12,6 +12,7 @@ from safetensors.numpy import save_file
 
 FIXTURE = Path(__file__).parent.parent / "crates/model/tests/fixtures/families/qwen3.5/folder"
 HOPS = ["0..1", "1..3", "3..4"]
+PROMPT = np.random.default_rng(2).integers(5, 9, 3000).tolist()
 # Few tokens, so that lookup finds drafts, of which most are wrong.
 SAMPLING = {"seed": 1, "temperature": 1, "ignore_eos": True, "logit_bias": {str(token): 100 for token in range(5, 9)}}
 
@@ -46,32 +47,43 @@ def write_model(folder, **sizes):
     return folder
 
 
+def say(gateway, folder, prompt, tokens, verify=False):
+    """Returns the conversation so far, and how many tokens of the prompt were cached."""
+    answer = gateway.openai.completions.create(
+        model=folder.name, prompt=prompt, max_tokens=tokens, extra_body={**SAMPLING, "verify": verify}
+    )
+    assert proof(answer.choices[0]) == reference(prompt, tokens, folder, **SAMPLING)
+    return prompt + answer.choices[0].token_ids, answer.usage.prompt_tokens_details.cached_tokens
+
+
+def test_a_follow_up_starts_from_the_live_state_and_an_early_edit_from_a_kept_one(tmp_path):
+    with Swarm(write_model(tmp_path)) as swarm:
+        for hop in HOPS:
+            swarm.serve(hop)
+        # A hop does not retain the last drafts, if it has yet to hear that they were right.
+        gateway = swarm.gateway("--draft none")
+        text, _ = say(gateway, tmp_path, PROMPT, 400)
+        text, cached = say(gateway, tmp_path, [*text, 9], 70)
+        assert cached == 3399
+        # The last fold is at 3,328.
+        for edit, start in [(3400, 3392), (3300, 3072), (2047, 1024), (1000, 0)]:
+            assert say(gateway, tmp_path, [*text[:edit], 10 + edit % 7], 30)[1] == start
+
+
 @pytest.mark.parametrize("verify", [False, True])
 def test_a_long_conversation_is_exact_through_drafts_a_kill_and_edits(tmp_path, verify):
-    with Swarm(write_model(tmp_path)) as swarm:
+    with Swarm(write_model(tmp_path)) as swarm, ThreadPoolExecutor() as pool:
         peers = {hop: [swarm.serve(hop, "--step-ms 2") for _ in range(2 + verify)] for hop in HOPS}
         gateway = swarm.gateway()
-
-        def say(prompt, tokens):
-            """Returns the conversation so far, and how many tokens of the prompt were cached."""
-            answer = gateway.openai.completions.create(
-                model=tmp_path.name, prompt=prompt, max_tokens=tokens, extra_body={**SAMPLING, "verify": verify}
-            )
-            assert proof(answer.choices[0]) == reference(prompt, tokens, tmp_path, **SAMPLING)
-            return prompt + answer.choices[0].token_ids, answer.usage.prompt_tokens_details.cached_tokens
-
         # The answer passes the third kept state, at 3,072.
-        prompt = np.random.default_rng(2).integers(5, 9, 3000).tolist()
-        with ThreadPoolExecutor() as pool:
-            answer = pool.submit(say, prompt, 400)
-            until(lambda: answer.done() or gateway.metric("gateway_tokens_total") > 40)
-            max(peers["1..3"], key=lambda peer: scrape(peer.metrics)["relay_peer_batches_total"]).kill()
-            text, _ = answer.result()
+        answer = pool.submit(say, gateway, tmp_path, PROMPT, 400, verify)
+        until(lambda: answer.done() or gateway.metric("gateway_tokens_total") > 40)
+        max(peers["1..3"], key=lambda peer: scrape(peer.metrics)["relay_peer_batches_total"]).kill()
+        text, _ = answer.result()
         assert gateway.metric("gateway_repairs_total") > 0
         assert gateway.metric("gateway_trip_rows_total") > gateway.metric("gateway_trip_tokens_total"), "no draft was wrong"
 
-        text, cached = say([*text, 9], 70)
-        assert cached == 3399
-        # An edit since the last fold, at 3,328, starts from its page, and an earlier one from a kept state.
-        for edit, start in [(3400, 3392), (3300, 3072), (2047, 1024), (1000, 0)]:
-            assert say([*text[:edit], 10 + edit % 7], 30)[1] == start
+        text, cached = say(gateway, tmp_path, [*text, 9], 70, verify)
+        assert cached >= 3392
+        for edit in [3400, 3300, 2047, 1000]:
+            say(gateway, tmp_path, [*text[:edit], 10 + edit % 7], 30, verify)
