@@ -6,7 +6,7 @@
 
 For each format: 256 weights as llama.cpp's quantiser stores them, then 256 of random bits under the same
 half floats, so that every code and scale occurs; and all of them as llama.cpp reads them back.
-It also writes the codebooks that define IQ2 and IQ3.
+It also writes the codebooks that define IQ1, IQ2 and IQ3.
 """
 
 import ctypes
@@ -22,11 +22,12 @@ from checking import ROOT
 
 FIXTURE = ROOT / "crates/kernels/tests/fixtures/formats.jsonl"
 CODEBOOKS = ROOT / "crates/kernels/src/linear/codebooks.bin"
-WITH_CODEBOOK = ["IQ2_XXS", "IQ2_XS", "IQ2_S", "IQ3_XXS", "IQ3_S"]
+WITH_CODEBOOK = ["IQ2_XXS", "IQ2_XS", "IQ2_S", "IQ3_XXS", "IQ3_S", "IQ1_S"]
 # The bytes of a block that hold floats.
 FLOATS = {"Q8_0": (0, 2), "Q4_0": (0, 2), "Q4_1": (0, 4), "Q5_0": (0, 2), "Q5_1": (0, 4), "IQ4_NL": (0, 2),
           "MXFP4": (0, 1), "Q2_K": (80, 84), "Q3_K": (108, 110), "Q4_K": (0, 4), "Q5_K": (0, 4),
-          "Q6_K": (208, 210), "IQ4_XS": (0, 2), **dict.fromkeys(WITH_CODEBOOK, (0, 2))}
+          "Q6_K": (208, 210), "IQ4_XS": (0, 2), **dict.fromkeys(WITH_CODEBOOK, (0, 2)),
+          "IQ1_M": (55, 56), "NVFP4": (0, 4)}
 
 
 def library():
@@ -60,6 +61,8 @@ def record(ggml, random, name):
         stored, read = stored[:64], {"F16": "ggml_fp16_to_fp32_row", "BF16": "ggml_bf16_to_fp32_row"}[name]
     if name == "MXFP4":
         stored[-3:, 0] = [0, 1, 2]  # Likewise.
+    if name == "NVFP4":
+        stored[-1, :4] = [0, 1, 0x7F, 0x87]  # Likewise, its NaN, and a sign.
     weights = np.zeros(len(stored) * block_weights, np.float32)
     getattr(ggml, read)(pointer(stored), pointer(weights), size(len(weights)))
     return stored, weights
@@ -68,7 +71,7 @@ def record(ggml, random, name):
 def codebook(name):
     quantiser = getattr(gguf.quants, name)
     quantiser.init_grid()
-    return quantiser.grid.astype(np.uint8).tobytes()
+    return (quantiser.grid + (name == "IQ1_S")).astype(np.uint8).tobytes()
 
 
 def main():

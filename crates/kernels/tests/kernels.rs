@@ -69,8 +69,10 @@ fn every_format_is_read_as_llama_cpp_reads_it() {
 
 #[test]
 fn a_stored_half_that_is_not_finite_spoils_its_own_output_and_no_other() {
-    // MXFP4 has no half floats, and the other two multiply as they are.
-    let has_halves = |format: &Format| ![Format::F32, Format::BF16, Format::MXFP4].contains(format);
+    // MXFP4 and NVFP4 have no half floats, IQ1_M's is scattered, and the other two multiply as they are.
+    let has_halves = |format: &Format| {
+        ![Format::F32, Format::BF16, Format::MXFP4, Format::NVFP4, Format::IQ1_M].contains(format)
+    };
     for (format, sound, weights) in recorded_rows().into_iter().filter(|row| has_halves(&row.0)) {
         let mut spoilt = 0;
         for at in (0..sound.len()).step_by(2) {
@@ -95,12 +97,26 @@ fn a_stored_half_that_is_not_finite_spoils_its_own_output_and_no_other() {
 }
 
 #[test]
+fn iq1_m_s_scattered_half_spoils_its_output_if_it_is_not_finite() {
+    for half in [f16::INFINITY, -f16::NAN, f16::MAX, f16::from_bits(0x3c00)] {
+        let (mut stored, mut row) = ([0; 56], [0.0; 256]);
+        (0..4).for_each(|nibble| stored[49 + 2 * nibble] = ((half.to_bits() >> (4 * nibble)) as u8) << 4);
+        Linear::new(&[Rows { format: Format::IQ1_M, rows: vec![&stored] }], 256).row(0, &mut row);
+        assert_eq!(row[0].is_nan(), !half.is_finite(), "{half}");
+    }
+}
+
+#[test]
 fn no_format_takes_much_more_memory_than_its_file() {
     for format in Format::ALL {
         for inputs in [256, 576, 2880, 8192] {
             let Some(stored) = format.row_bytes(inputs) else { continue };
             // Padding weighs most where a weight has the fewest bits.
-            let most_permille = if format == Format::IQ2_XXS { 1031 } else { 1030 };
+            let most_permille = match format {
+                Format::IQ1_S => 1040,
+                Format::IQ2_XXS => 1031,
+                _ => 1030,
+            };
             assert!(format.packed_bytes(inputs) * 1000 <= stored * most_permille, "{format:?}");
         }
     }
@@ -110,7 +126,10 @@ fn no_format_takes_much_more_memory_than_its_file() {
 fn a_linear_layer_multiplies_by_those_weights_in_every_format() {
     for (format, bytes, weights) in recorded_rows() {
         // Rows are pieced together from the recorded blocks, and end in part of a superblock if they can.
-        let (unit, depth) = if format.row_bytes(32).is_some() { (32, 352) } else { (256, 768) };
+        let (unit, depth) = [(32, 352), (64, 320), (256, 768)]
+            .into_iter()
+            .find(|it| format.row_bytes(it.0).is_some())
+            .unwrap();
         let blocks = Vec::from_iter(bytes.chunks(format.row_bytes(unit).unwrap()).zip(weights.chunks(unit)));
         let row = |output: usize| -> (Vec<u8>, Vec<f32>) {
             let picks = (0..depth / unit).map(|at| blocks[((output >> at) + at * output) % blocks.len()]);

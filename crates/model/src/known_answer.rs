@@ -10,7 +10,7 @@ use relay_kernels::{Format, Linear, Precision, Rows};
 
 const LAYER_ANSWER: &str = "a025c805d85780b3";
 const HALF_LAYER_ANSWER: &str = "a5650c573eb5be31";
-const FORMATS_ANSWER: &str = "1f68332e33c8fa80";
+const FORMATS_ANSWER: &str = "5f5210095dd401a1";
 /// More than a page of the cache.
 const POSITIONS: usize = 80;
 /// A row that every format can store, and more than one slab of them.

@@ -1,4 +1,4 @@
-//! IQ2 and IQ3, whose codes are not weights but places in a *codebook* of four or eight magnitudes each.
+//! IQ1, IQ2 and IQ3, whose codes are not weights but places in a *codebook* of four or eight magnitudes each.
 //!
 //! Written out in a [`Layout`](super::layout::Layout), they would take up to 1.6 times their size, and people choose
 //! them because memory is short. So they stay as they are stored, a row to a lane, and each multiplication looks them up.
@@ -10,29 +10,35 @@ use crate::Kernels;
 use crate::line::{LANES, Line, widen};
 use fearless_simd::{dispatch, i16x32, prelude::*, u8x64, u32x16};
 
-/// ggml's five codebooks, one after another, as `scripts/record-formats.py` writes them. An entry has a byte for each magnitude.
+/// ggml's six codebooks, one after another, as `scripts/record-formats.py` writes them. An entry has a byte for each magnitude.
 const CODEBOOKS: &[u8] = include_bytes!("codebooks.bin");
 /// IQ2's three come first. Their entries have eight magnitudes, and IQ3's four.
 const IQ2_ENTRIES: usize = 256 + 512 + 1024;
 const IQ2_LEVELS: [u8; 3] = [8, 25, 43];
+/// IQ1's comes last. Its entries have eight levels, 0 to 2, which stand for -1 to 1.
+const IQ1_START: usize = IQ2_ENTRIES + 256 + 512;
+/// An IQ1 weight is eight times -1, 0 or 1, and then one more or one less. Its magnitude is that plus this, so it needs no sign.
+const IQ1_ZERO: i16 = 9;
 
-/// Each entry as one word, so that it takes one look-up. The low halves of an IQ2 entry's bytes name the levels of its first
+/// Each entry as one word, so that it takes one look-up. The low halves of an IQ1 or IQ2 entry's bytes name the levels of its first
 /// four magnitudes, and the high halves those of the rest. The length spares a check of each index.
-static ENTRIES: [u32; 4096] = {
-    let (mut entries, mut at) = ([0; 4096], 0);
+static ENTRIES: [u32; 8192] = {
+    let (mut entries, mut at) = ([0; 8192], 0);
     while at < CODEBOOKS.len() {
         let magnitude = CODEBOOKS[at] as u32;
         if at < 8 * IQ2_ENTRIES {
             entries[at / 8] |= (magnitude / 16) << (at % 4 * 8 + at % 8 / 4 * 4);
-        } else {
+        } else if at / 4 - IQ2_ENTRIES < IQ1_START {
             entries[at / 4 - IQ2_ENTRIES] |= magnitude << (at % 4 * 8);
+        } else {
+            entries[(at / 4 - IQ2_ENTRIES + IQ1_START) / 2] |= magnitude << (at % 4 * 8 + at % 8 / 4 * 4);
         }
         at += 1;
     }
     entries
 };
 
-/// The words of a superblock: one for its half float, and then the rest of its bytes.
+/// The words of a superblock: one for a half float that comes first, and then the rest of its bytes.
 pub const fn words(format: Format) -> usize {
     format.unit().1.div_ceil(size_of::<u32>())
 }
@@ -41,8 +47,11 @@ pub const fn words(format: Format) -> usize {
 pub fn pack(format: Format, rows: &[&[u8]], words: &mut [Panels]) {
     for (output, row) in rows.iter().enumerate() {
         let stored = row.chunks_exact(format.unit().1).flat_map(|superblock| {
-            let (half, rest) = superblock.split_at(2);
-            [[0, 0, half[0], half[1]]].into_iter().chain(rest.as_chunks().0.iter().copied())
+            let (half, rest) = superblock.split_at(superblock.len() % size_of::<u32>());
+            half.as_array()
+                .map(|&[low, high]| [0, 0, low, high])
+                .into_iter()
+                .chain(rest.as_chunks().0.iter().copied())
         });
         for (panels, word) in words.iter_mut().zip(stored) {
             panels[output / LANES].0[output % LANES] = f32::from_le_bytes(word);
@@ -53,6 +62,8 @@ pub fn pack(format: Format, rows: &[&[u8]], words: &mut [Panels]) {
 /// Fills `tile` with the weights and the scale of one superblock.
 pub fn unpack(kernels: Kernels, format: Format, tile: &mut Tile, words: &[Panels]) {
     let unpack = match format {
+        Format::IQ1_S => unpack_as::<{ Format::IQ1_S as usize }>,
+        Format::IQ1_M => unpack_as::<{ Format::IQ1_M as usize }>,
         Format::IQ2_XXS => unpack_as::<{ Format::IQ2_XXS as usize }>,
         Format::IQ2_XS => unpack_as::<{ Format::IQ2_XS as usize }>,
         Format::IQ2_S => unpack_as::<{ Format::IQ2_S as usize }>,
@@ -72,8 +83,10 @@ fn unpack_as<const FORMAT: usize>(kernels: Kernels, tile: &mut Tile, words: &[Pa
         };
         fetch_ahead(simd, words);
         for panel in 0..PANELS {
-            tile.scales[0][panel].store(widen(words[0][panel].load_words(simd)) * step);
-            let stored = Stored { simd, words: &words[1..const { self::words(Format::ALL[FORMAT]) }], panel };
+            let first = usize::from(format != Format::IQ1_M);
+            let stored = Stored { simd, words: &words[first..const { self::words(Format::ALL[FORMAT]) }], panel };
+            let half = if first == 0 { stored.scattered_half() } else { words[0][panel].load_words(simd) };
+            tile.scales[0][panel].store(widen(half) * step);
             let entries = &mut tile.entries.as_flattened_mut()[..GROUPS * entries_a_group];
             for (group, places) in entries.chunks_exact_mut(entries_a_group).enumerate() {
                 for (entry, line) in places.iter_mut().enumerate() {
@@ -110,6 +123,8 @@ struct Stored<'a, S> {
 struct Group<S: Simd> {
     /// A byte for each weight.
     magnitudes: [u32x16<S>; 8],
+    /// What is taken off each.
+    zero: i16,
     /// A bit for each weight.
     signs: u32x16<S>,
     /// For its first and its second half. `s` stands for `2s + 1`.
@@ -119,10 +134,9 @@ struct Group<S: Simd> {
 impl<S: Simd> Stored<'_, S> {
     #[inline(always)]
     fn group(self, format: Format, group: usize, entries: &[Line]) -> Group<S> {
-        let levels = const {
-            let [low, middle, high] = IQ2_LEVELS;
-            u32::from_le_bytes([low, middle, high, 0])
-        };
+        let is_iq1 = matches!(format, Format::IQ1_S | Format::IQ1_M);
+        let [low, middle, high] = if is_iq1 { [2, 10, 18] } else { IQ2_LEVELS };
+        let levels = u32::from_le_bytes([low, middle, high, 0]);
         let levels: u8x64<S> = u32x16::splat(self.simd, levels).bitcast();
         let mut magnitudes = [u32x16::splat(self.simd, 0); 8];
         for (quad, magnitudes) in magnitudes.iter_mut().enumerate() {
@@ -133,6 +147,9 @@ impl<S: Simd> Stored<'_, S> {
                 levels.swizzle_dyn_within_blocks(codes.bitcast::<u8x64<S>>()).bitcast()
             };
         }
+        if is_iq1 {
+            return self.iq1_group(format, group, magnitudes);
+        }
         let (signs, scale_at, scale_step) = match format {
             Format::IQ2_XXS => (self.even_signs(64 * group + 32, 7), 64 * group + 60, 0),
             Format::IQ2_XS => (self.even_signs(64 * group + 9, 16), 512 + 8 * group, 4),
@@ -140,12 +157,42 @@ impl<S: Simd> Stored<'_, S> {
             Format::IQ3_XXS => (self.even_signs(512 + 32 * group, 7), 540 + 32 * group, 0),
             _ => (self.bits(576 + 32 * group, 32), 832 + 4 * group, 0),
         };
-        Group { magnitudes, signs, scales: [self.bits(scale_at, 4), self.bits(scale_at + scale_step, 4)] }
+        Group {
+            magnitudes,
+            zero: 0,
+            signs,
+            scales: [self.bits(scale_at, 4), self.bits(scale_at + scale_step, 4)],
+        }
+    }
+
+    /// From `magnitudes` that are all one more. A bit for the group, or in IQ1_M for each entry, makes them one less.
+    #[inline(always)]
+    fn iq1_group(self, format: Format, group: usize, mut magnitudes: [u32x16<S>; 8]) -> Group<S> {
+        for (quad, magnitudes) in magnitudes.iter_mut().enumerate() {
+            let at = 256 + 16 * group + if format == Format::IQ1_S { 15 } else { quad / 2 * 4 + 3 };
+            *magnitudes -= self.bits(at, 1) * 0x0202_0202;
+        }
+        let (at, step) = match format {
+            Format::IQ1_S => (256 + 16 * group + 12, 0),
+            _ => (384 + group / 2 * 16 + group % 2 * 6, 3),
+        };
+        let (signs, scales) = (u32x16::splat(self.simd, 0), [self.bits(at, 3), self.bits(at + step, 3)]);
+        Group { magnitudes, zero: IQ1_ZERO, signs, scales }
+    }
+
+    /// IQ1_M's half float, in the high half of a word. It has a nibble after each four scales.
+    #[inline(always)]
+    fn scattered_half(self) -> u32x16<S> {
+        self.bits(396, 4) << 16 | self.bits(412, 4) << 20 | self.bits(428, 4) << 24 | self.bits(444, 4) << 28
     }
 
     /// Where in [`ENTRIES`] one of a group's four or eight is.
     #[inline(always)]
     fn place(self, format: Format, group: usize, entry: usize) -> u32x16<S> {
+        if matches!(format, Format::IQ1_S | Format::IQ1_M) {
+            let high_at = 256 + 16 * group + entry * if format == Format::IQ1_S { 3 } else { 4 };
+            return (self.bits(32 * group + 8 * entry, 8) | self.bits(high_at, 3) << 8) + IQ1_START as u32;
+        }
         let low = self.bits(64 * group + 8 * entry, 8);
         match format {
             Format::IQ2_XXS => low,
@@ -188,7 +235,7 @@ impl<S: Simd> Group<S> {
             let low = self.magnitudes[pair / 4] >> shift & 0xff;
             let high = self.magnitudes[4 + pair / 4] >> shift & 0xff;
             let minus: i16x32<S> = (self.signs << (15 - pair as u32)).bitcast::<i16x32<S>>() >> 15;
-            let unsigned = (low | high << 16).bitcast::<i16x32<S>>() * multiplier;
+            let unsigned = ((low | high << 16).bitcast::<i16x32<S>>() - self.zero) * multiplier;
             weights[panel].store(((unsigned ^ minus) - minus).bitcast());
         }
     }

@@ -29,6 +29,8 @@ pub enum Scales {
     Halves,
     /// A power of two for each group.
     Exponents,
+    /// An eight-bit float for each half of a group.
+    Bytes,
 }
 
 /// IQ4's unevenly spaced values, plus 128.
@@ -41,7 +43,7 @@ impl Layout {
     pub const fn of(format: Format) -> Option<Layout> {
         use Scales::*;
         let (bits, table, zero, scales, has_offsets) = match format {
-            Format::F32 | Format::F16 | Format::BF16 => return None,
+            Format::F32 | Format::F16 | Format::BF16 | Format::IQ1_S | Format::IQ1_M => return None,
             Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S => {
                 return None;
             }
@@ -52,6 +54,7 @@ impl Layout {
             Format::Q8_0 => (8, None, 128, Halves, false),
             Format::IQ4_NL => (4, Some(IQ4), 128, Halves, false),
             Format::MXFP4 => (4, Some(FP4), 12, Exponents, false),
+            Format::NVFP4 => (4, Some(FP4), 12, Bytes, false),
             Format::Q2_K => (2, None, 0, Nested { parts: 16, bits: 4, zero: 0 }, true),
             Format::Q3_K => (3, None, 4, Nested { parts: 16, bits: 6, zero: 32 }, false),
             Format::Q4_K => (4, None, 0, Nested { parts: 8, bits: 6, zero: 0 }, true),
@@ -78,6 +81,11 @@ impl Layout {
         matches!(self.scales, Scales::Nested { .. })
     }
 
+    /// Into how many runs a group falls. The two weights of a pair may have a scale each.
+    pub const fn sides(self) -> usize {
+        if matches!(self.scales, Scales::Bytes) { 2 } else { 1 }
+    }
+
     /// How the integers of [`Scales::Nested`] are packed, after one word of half floats. Other scales have none.
     #[inline(always)]
     pub const fn nested(self) -> Packing {
@@ -92,7 +100,7 @@ impl Layout {
             _ if groups == 0 => 0,
             Scales::Nested { .. } => 1 + self.nested().words(),
             Scales::Halves if self.has_offsets => groups,
-            Scales::Halves => groups.div_ceil(2),
+            Scales::Halves | Scales::Bytes => groups.div_ceil(2),
             Scales::Exponents => groups.div_ceil(4),
         }
     }
@@ -119,7 +127,7 @@ impl Layout {
                     .pack(&mut head[1..], |at| pair(fields.scales[2 * at], fields.scales[2 * at + 1]));
             }
             Scales::Halves => head.iter_mut().enumerate().for_each(|(at, word)| *word = halves(at)),
-            Scales::Exponents => {
+            Scales::Exponents | Scales::Bytes => {
                 for (word, bytes) in head.iter_mut().zip(fields.scales.as_chunks().0) {
                     *word = u32::from_le_bytes(*bytes);
                 }

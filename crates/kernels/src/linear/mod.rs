@@ -212,7 +212,7 @@ impl Kernels {
     /// With floats for weights, the sums are those of [`matmul`](Self::matmul).
     ///
     /// For quantised weights, each 256 inputs are rounded to 12-bit integers under one scale. A *run* is the
-    /// weights that share a float for a scale: 256 in the K-quants, IQ2, IQ3 and IQ4_XS, and otherwise 32. Within a
+    /// weights that share a float for a scale: 256 in the K-quants, IQ1 to IQ3 and IQ4_XS, 16 in NVFP4, and otherwise 32. Within a
     /// run, products are summed exactly as integers, and so are those of the offsets. The two sums are
     /// multiplied by their floats, added, and multiplied by the inputs' scale. These terms are added in
     /// order, from zero. Each operation is rounded by itself, so no fused multiply-add is needed.

@@ -40,6 +40,7 @@ pub struct QuantisedSlab<'a> {
     pub format: Format,
     is_nested: bool,
     has_offsets: bool,
+    sides: usize,
     superblock_words: usize,
     words: &'a [Panels],
     depth: usize,
@@ -53,16 +54,18 @@ impl<'a> QuantisedSlab<'a> {
             None if format.has_codebook() => (true, false, codebook::words(format)),
             None => return None,
         };
-        Some(QuantisedSlab { format, is_nested, has_offsets, superblock_words, words, depth })
+        let sides = Layout::of(format).map_or(1, Layout::sides);
+        Some(QuantisedSlab { format, is_nested, has_offsets, sides, superblock_words, words, depth })
     }
 
     /// Adds the products with `inputs[superblocks][rows]` to `sums[rows]`.
     pub fn multiply(self, kernels: Kernels, tile: &mut Tile, inputs: &[Rounded], sums: &mut [Panels]) {
         let multiply = match (self.is_nested, self.has_offsets) {
-            (true, true) => multiply::<GROUPS, true>,
-            (true, false) => multiply::<GROUPS, false>,
-            (false, true) => multiply::<1, true>,
-            (false, false) => multiply::<1, false>,
+            _ if self.sides == 2 => multiply::<1, 2, false>,
+            (true, true) => multiply::<GROUPS, 1, true>,
+            (true, false) => multiply::<GROUPS, 1, false>,
+            (false, true) => multiply::<1, 1, true>,
+            (false, false) => multiply::<1, 1, false>,
         };
         for ((groups, words), inputs) in self.superblocks().zip(inputs.chunks_exact(sums.len())) {
             tile.unpack(kernels, self.format, groups, words);
@@ -78,7 +81,7 @@ impl<'a> QuantisedSlab<'a> {
             for (at, weight) in weights.iter_mut().enumerate() {
                 let (group, side) = (at / GROUP, at % GROUP / PAIRS);
                 let integer = |panels| f32::from((float(panels).to_bits() >> (16 * side)) as i16);
-                let run = if self.is_nested { 0 } else { group };
+                let run = if self.is_nested { 0 } else { group * self.sides + side % self.sides };
                 *weight = integer(&tile.weights[group][at % PAIRS]) * float(&tile.scales[run]);
                 if self.has_offsets {
                     *weight += integer(&tile.minimums[group]) * float(&tile.offsets[run]);
@@ -99,25 +102,25 @@ impl<'a> QuantisedSlab<'a> {
 type Dots<S, const ROWS: usize> = [[i32x16<S>; PANELS]; ROWS];
 
 /// Multiplies as many rows at a time as leave their sums in registers.
-fn multiply<const RUN: usize, const OFFSETS: bool>(
+fn multiply<const RUN: usize, const SIDES: usize, const OFFSETS: bool>(
     kernels: Kernels,
     tile: &Tile,
     groups: usize,
     mut inputs: &[Rounded],
     mut sums: &mut [Panels],
 ) {
-    let runs = groups.min(GROUPS) / RUN;
+    let runs = groups.min(GROUPS) / RUN * SIDES;
     dispatch!(kernels.0, simd => {
-        add_rows::<_, RUN, OFFSETS, 8>(simd, tile, runs, &mut inputs, &mut sums);
-        add_rows::<_, RUN, OFFSETS, 4>(simd, tile, runs, &mut inputs, &mut sums);
-        add_rows::<_, RUN, OFFSETS, 2>(simd, tile, runs, &mut inputs, &mut sums);
-        add_rows::<_, RUN, OFFSETS, 1>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, SIDES, OFFSETS, 8>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, SIDES, OFFSETS, 4>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, SIDES, OFFSETS, 2>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, SIDES, OFFSETS, 1>(simd, tile, runs, &mut inputs, &mut sums);
     })
 }
 
 /// Takes `ROWS` rows at a time off the front of `inputs` and `sums`, while there are so many.
 #[inline(always)]
-fn add_rows<S: Simd, const RUN: usize, const OFFSETS: bool, const ROWS: usize>(
+fn add_rows<S: Simd, const RUN: usize, const SIDES: usize, const OFFSETS: bool, const ROWS: usize>(
     simd: S,
     tile: &Tile,
     runs: usize,
@@ -133,14 +136,21 @@ fn add_rows<S: Simd, const RUN: usize, const OFFSETS: bool, const ROWS: usize>(
     for (inputs, sums) in input_sets.iter().zip(sum_sets) {
         for index in 0..runs {
             let mut dots = [[i32x16::splat(simd, 0); PANELS]; ROWS];
-            for group in index * RUN..(index + 1) * RUN {
+            let (first, mask) = (index / SIDES * RUN, side_mask(index % SIDES, SIDES));
+            for group in first..first + RUN {
                 for (pair, weights) in tile.weights[group].iter().enumerate() {
-                    add_products(&mut dots, weights, |row| inputs[row].pairs[group][pair]);
+                    add_products(&mut dots, weights, |row| inputs[row].pairs[group][pair] & mask);
                 }
             }
             Run { index, groups: RUN, has_offsets: OFFSETS }.add(tile, dots, inputs, sums);
         }
     }
+}
+
+/// The bits of a pair that are on one of a group's [sides](Layout::sides).
+#[inline(always)]
+pub fn side_mask(side: usize, sides: usize) -> u32 {
+    if sides == 1 { u32::MAX } else { 0xffff << (16 * side) }
 }
 
 /// The groups of a superblock that share a float for a scale.

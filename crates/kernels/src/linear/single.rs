@@ -7,7 +7,7 @@ use super::format::specialise;
 use super::groups::{GROUPS, PAIRS};
 use super::inputs::Rounded;
 use super::layout::Layout;
-use super::quantised::{QuantisedSlab, Run, products};
+use super::quantised::{QuantisedSlab, Run, products, side_mask};
 use super::tile::{Tile, look_up, piece};
 use super::{Format, PANELS, Panels, fetch_ahead};
 use crate::Kernels;
@@ -64,20 +64,23 @@ fn multiply_as<const FORMAT: usize>(
             let mut dots = [i32x16::splat(simd, 0); PANELS];
             for (group, (codes, digits)) in codes.chunks_exact(layout.codes.words()).zip(digits).enumerate() {
                 fetch_ahead(simd, codes);
-                for (panel, dot) in dots.iter_mut().enumerate() {
-                    let multiplier = match layout.is_nested() {
-                        true => tile.multipliers[group][panel].load(simd).bitcast(),
-                        false => i16x32::splat(simd, 1),
-                    };
-                    *dot += group_dot::<_, FORMAT>(codes, panel, multiplier, digits);
-                    if const { Layout::at(FORMAT).zero != 0 } {
-                        *dot -= products(multiplier * layout.zero, inputs.sums[group]);
+                for side in 0..layout.sides() {
+                    for (panel, dot) in dots.iter_mut().enumerate() {
+                        let multiplier = match layout.is_nested() {
+                            true => tile.multipliers[group][panel].load(simd).bitcast(),
+                            false => u32x16::splat(simd, 0x1_0001 & side_mask(side, layout.sides())).bitcast(),
+                        };
+                        *dot += group_dot::<_, FORMAT>(codes, panel, multiplier, digits);
+                        if const { Layout::at(FORMAT).zero != 0 } {
+                            *dot -= products(multiplier * layout.zero, inputs.sums[group]);
+                        }
                     }
-                }
-                if (group + 1).is_multiple_of(run_groups) {
-                    let run = Run { index: group / run_groups, groups: run_groups, has_offsets: layout.has_offsets };
-                    run.add(tile, [dots], std::array::from_ref(inputs), std::array::from_mut(sums));
-                    dots = [i32x16::splat(simd, 0); PANELS];
+                    if (group + 1).is_multiple_of(run_groups) {
+                        let index = group / run_groups * layout.sides() + side;
+                        let run = Run { index, groups: run_groups, has_offsets: layout.has_offsets };
+                        run.add(tile, [dots], std::array::from_ref(inputs), std::array::from_mut(sums));
+                        dots = [i32x16::splat(simd, 0); PANELS];
+                    }
                 }
             }
         }

@@ -8,7 +8,7 @@ use super::groups::{GROUP, GROUPS, SUPERBLOCK};
 #[derive(Default)]
 pub struct Fields {
     pub codes: [[u8; GROUP]; GROUPS],
-    /// The integer scales of a superblock's parts, then their minimums if it has any; or each group's exponent.
+    /// The integer scales of a superblock's parts, then their minimums if it has any; or each group's exponent, or its two small floats.
     pub scales: [u8; 32],
     /// The bits of the half floats, in the order in which they are stored.
     pub halves: [u16; 2 * GROUPS],
@@ -21,6 +21,11 @@ impl Fields {
         let mut fields = Fields::default();
         match format.unit() {
             (SUPERBLOCK, length) => fields.read_superblock(format, &bytes[..length]),
+            (_, length) if format == Format::NVFP4 => {
+                for (index, bytes) in bytes.chunks_exact(length).enumerate() {
+                    fields.read_two_groups(2 * index, bytes);
+                }
+            }
             (_, length) => {
                 for (group, bytes) in bytes.chunks_exact(length).enumerate() {
                     fields.read_group(format, group, bytes);
@@ -48,6 +53,14 @@ impl Fields {
             }
             _ => nibble(low, i),
         });
+    }
+
+    /// NVFP4's four scales, and then the 16 codes of each. Like llama.cpp, this ignores a scale's sign and takes its NaN for zero.
+    #[inline(always)]
+    fn read_two_groups(&mut self, first: usize, bytes: &[u8]) {
+        fill(&mut self.scales[2 * first..][..4], |i| if bytes[i] == 0x7f { 0 } else { bytes[i] & 0x7f });
+        let codes = self.codes[first..][..2].as_flattened_mut();
+        fill(codes, |i| bytes[4 + i / 16 * 8 + i % 8] >> (i % 16 / 8 * 4) & 15);
     }
 
     #[inline(always)]

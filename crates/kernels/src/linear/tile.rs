@@ -9,7 +9,7 @@ use crate::line::{Line, widen};
 use fearless_simd::{dispatch, i16x32, i32x16, prelude::*, u8x64, u32x16};
 
 /// One superblock of a slab. A weight is `weights * scales + minimums * offsets`, where a *run* of groups
-/// shares the two floats: the whole superblock if its scales are nested, and otherwise each group.
+/// shares the two floats: the whole superblock if its scales are nested, and otherwise each group, or each half of one.
 #[derive(Default)]
 pub struct Tile {
     /// Pairs of 16-bit integers: a level, times its multiplier.
@@ -18,7 +18,7 @@ pub struct Tile {
     pub multipliers: [Panels; GROUPS],
     pub minimums: [Panels; GROUPS],
     /// Floats, for each run.
-    pub scales: [Panels; GROUPS],
+    pub scales: [Panels; 2 * GROUPS],
     pub offsets: [Panels; GROUPS],
     /// Where [`codebook::unpack`] looks up one panel's entries.
     pub entries: [[Line; 8]; GROUPS],
@@ -53,6 +53,12 @@ impl Tile {
                     let exponent: i32x16<S> = (bytes >> (group as u32 % 4 * 8) & 0xff).bitcast();
                     // 2 to the power of the exponent less 128. The two smallest are subnormal.
                     scales[panel].store(((exponent - 1) << 23).max((exponent + 1) << 21).bitcast());
+                }
+            } else if const { matches!(Layout::at(FORMAT).scales, Scales::Bytes) } {
+                for (run, scales) in self.scales.iter_mut().take(2 * groups).enumerate() {
+                    let byte = head[run / 4][panel].load_words(simd) >> (run as u32 % 4 * 8) & 0xff;
+                    // As a half float it is 256 times too small, and the levels are twice too large.
+                    scales[panel].store(widen(byte << 23) * 128.0);
                 }
             } else if const { Layout::at(FORMAT).has_offsets } {
                 for (group, halves) in head.iter().take(GROUPS).enumerate() {

@@ -25,7 +25,7 @@ fn an_unsupported_gguf_says_what_is_wrong() {
     });
     check("make it [512, 256]", |gguf| gguf.metadata.extend([("llama.feed_forward_length", number(512))]));
     check("lacks the tensor `blk.1.", |gguf| gguf.metadata.extend([("llama.block_count", number(2))]));
-    check("stored as IQ1_S", |gguf| gguf.tensors.get_mut("blk.0.ffn_down.weight").unwrap().kind = 19);
+    check("stored as TQ1_0", |gguf| gguf.tensors.get_mut("blk.0.ffn_down.weight").unwrap().kind = 34);
     check("`blk.0.attn_q.bias`", |gguf| {
         gguf.tensors
             .insert("blk.0.attn_q.bias".into(), Tensor { kind: 0, shape: vec![256], bytes: vec![0; 1024] });
