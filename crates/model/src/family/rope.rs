@@ -80,6 +80,23 @@ impl Settings<'_> {
         Ok(rope)
     }
 
+    /// The most positions of a session. Qwen's model cards add YaRN and leave `max_position_embeddings` as it was, so a stretch
+    /// of a known length counts too. Llama 3's factor is no such stretch, and a linear one may be in that setting already.
+    pub fn context(&self) -> Result<u32, String> {
+        let stated = self.count("max_position_embeddings")?.try_into().unwrap_or(u32::MAX);
+        let original = match self.optional::<String>("rope.rope_type").as_deref() {
+            Some("yarn") => self.yarn_original_context()?,
+            Some("linear") => self.optional("rope.original_max_position_embeddings").unwrap_or(0.0),
+            _ => return Ok(stated),
+        };
+        Ok(stated.max((original * self.nonzero("rope.factor").unwrap_or(1.0)) as u32))
+    }
+
+    fn yarn_original_context(&self) -> Result<f32, String> {
+        let stated = self.count("max_position_embeddings")? as f32;
+        Ok(self.optional("rope.original_max_position_embeddings").unwrap_or(stated))
+    }
+
     /// What YaRN multiplies the turned dimensions by.
     fn yarn_rope_gain(&self) -> Result<f32, String> {
         const AMBIGUOUS: &str = "rope.scaling.yarn_attn_factor";
@@ -112,7 +129,7 @@ impl Settings<'_> {
     /// Like Llama 3's, but the blend is linear in the pair's index.
     fn yarn_divisors(&self, theta: f32, width: usize, ramp: Ramp) -> Result<Vec<f32>, String> {
         let factor = self.required("rope.factor")?;
-        let context: f32 = self.required("rope.original_max_position_embeddings")?;
+        let context = self.yarn_original_context()?;
         let pair_with =
             |turns: f32| width as f32 * libm::logf(context / (turns * TAU)) / (2.0 * libm::logf(theta));
         let low = pair_with(self.nonzero("rope.beta_fast").unwrap_or(ramp.beta_fast));

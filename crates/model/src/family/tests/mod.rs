@@ -82,6 +82,23 @@ fn yarn_attn_factor_never_replaces_the_gain() {
 }
 
 #[test]
+fn a_stretch_of_a_known_length_lengthens_the_context() {
+    let with = |stated: u32, kind: &str, original: Value| {
+        let rope = joined(&[json!({
+            "rope_type": kind, "factor": 4.0, "original_max_position_embeddings": original,
+        })]);
+        folder("qwen3", json!({"max_position_embeddings": stated, "rope_parameters": rope})).unwrap()
+    };
+    let raised = with(256, "yarn", 64.into());
+    assert_eq!([&with(64, "yarn", 64.into()), &with(64, "yarn", "absent".into())], [&raised; 2]);
+    let others =
+        [with(300, "yarn", 64.into()), with(64, "linear", 64.into()), with(64, "linear", "absent".into())];
+    assert_eq!((raised.context, others.map(|it| it.context)), (256, [300, 256, 64]));
+    let yarn = json!({"rope.scaling.type": "yarn", "rope.scaling.factor": 4.0, "rope.scaling.original_context_length": 512});
+    assert_eq!(gguf("qwen3", &[yarn]).unwrap().context, 2048);
+}
+
+#[test]
 fn deepseek_s_router_is_never_guessed() {
     assert_eq!(deepseek(json!({"expert_gating_func": 1})).unwrap().scoring, Scoring::Softmax);
     assert_names(deepseek(json!({"expert_gating_func": 4})), "expert_gating_func");
