@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """Checks every model family against Hugging Face transformers, from a folder and from GGUF.
 
-    pip install torch transformers sentencepiece compressed-tensors
+    pip install torch transformers sentencepiece compressed-tensors gguf
     cargo build --release
     scripts/check-families.py PATH/TO/llama.cpp [--write]
 
 transformers makes a tiny random checkpoint of each family and saves it in shards. llama.cpp's converter, from its
-source tree, turns that into split GGUF files. `relay reference` must give transformers' logits from both, before
-and far past the sliding window. `--write` records the narrower checkpoints and their logits for `cargo test`.
+source tree, turns that into split GGUF files, or else gguf_layouts.py into one. `relay reference` must give transformers'
+logits from both, before and far past the sliding window. `--write` records the narrower checkpoints and their logits for `cargo test`.
 """
 
 import json
@@ -26,6 +26,7 @@ from safetensors.torch import load_file, save_file
 from transformers.integrations.mxfp4 import convert_moe_packed_tensors
 
 import checking
+import gguf_layouts
 
 FIXTURES = checking.ROOT / "crates/model/tests/fixtures/families"
 VOCABULARY, WINDOW, FP8_TILE = 48, 24, 16
@@ -63,6 +64,12 @@ QWEN_3_5 = {
     "layer_types": ["linear_attention", "full_attention"], "linear_num_key_heads": 2, "linear_num_value_heads": 4,
     "linear_key_head_dim": 16, "linear_value_head_dim": 16, "max_position_embeddings": 1024,
     "rope_parameters": {**QWEN_VL["rope_parameters"], "partial_rotary_factor": 0.5, "mrope_section": [2, 1, 1]}}
+# Enough for a chain of three peers.
+THREE_BLOCKS = {"num_hidden_layers": 3, "sliding_window": WINDOW, "layer_types": ["sliding_attention"] * 2 + ["full_attention"]}
+GEMMA_4 = {
+    **THREE_BLOCKS, "tie_word_embeddings": True, "pad_token_id": 0,
+    "global_head_dim": 32, "num_global_key_value_heads": 1, "attention_k_eq_v": True, "hidden_size_per_layer_input": 0,
+    "final_logit_softcapping": 3.0, "use_bidirectional_attention": "vision"}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -94,6 +101,9 @@ CHECKPOINTS = {
     "qwen3.5": ("qwen3_5_text", {**QWEN_3_5, "tie_word_embeddings": True}),
     "qwen3.5-moe": ("qwen3_5_moe_text", {**QWEN_3_5, "num_experts": 4, "num_experts_per_tok": 2,
                                          "moe_intermediate_size": 32, "shared_expert_intermediate_size": 32}),
+    "gemma4": ("gemma4_text", GEMMA_4),
+    "gemma4-moe": ("gemma4_text", {**GEMMA_4, "enable_moe_block": True, "num_experts": 4, "top_k_experts": 2,
+                                   "moe_intermediate_size": 32, "intermediate_size": 64}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -109,6 +119,8 @@ WRAPPERS = {
     "qwen3-vl-moe": ("qwen3_vl_moe", {"vision_config": QWEN_VISION}),
     "qwen3.5": ("qwen3_5", {"vision_config": QWEN_VISION}),
     "qwen3.5-moe": ("qwen3_5_moe", {"vision_config": QWEN_VISION}),
+    **dict.fromkeys(["gemma4", "gemma4-moe"], ("gemma4", {
+        "vision_config": {**VISION, "num_key_value_heads": 1, "head_dim": 8, "position_embedding_size": 4}})),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -144,7 +156,11 @@ def make_model(name, width, **changes):
     torch.manual_seed(1)
     for key, tensor in model.state_dict().items():
         steps = torch.randint(-3, 4, tensor.shape) / 2
-        if "norm" in key:
+        if key.endswith(("layer_scalar", "router.scale", "per_expert_scale")):
+            tensor.copy_(0.875 + steps / 4)
+        elif kind == "gemma4_text" and "q_norm" in key:  # Nothing else scales its attention.
+            tensor.copy_((1 + steps / 8) / 4)
+        elif "norm" in key:
             lacks_one = kind.startswith(("gemma3", "qwen3_5")) and "linear_attn" not in key
             tensor.copy_((not lacks_one) + steps / 8)
         elif "A_log" in key:  # From heads that hardly forget to heads that forget at once.
@@ -247,6 +263,13 @@ def to_int4(model, folder):
     rewrite(folder, {"text_config": text, "architectures": ["KimiK25ForConditionalGeneration"]}, change)
 
 
+def as_published(folder, settings):
+    """transformers saves some settings in another form than their publishers, and we gave it theirs."""
+    text = json.loads((folder / "config.json").read_text())["text_config"]
+    text = {key: value for key, value in text.items() if key not in ["per_layer_config"]}
+    rewrite(folder, {"text_config": text | settings}, lambda key, tensor: {key: tensor})
+
+
 def positions_of(name):
     return POSITIONS + PAST_FOLDS * name.startswith("qwen3.5")
 
@@ -276,6 +299,10 @@ def build(name, width, llama_cpp, out):
         to_int4(model, folder)
     if name == "qwen3-vl-moe":  # Qwen publishes its experts transposed, and transformers does not save them so.
         rewrite(folder, {}, lambda key, it: {key: it.mT.contiguous() if "mlp.experts" in key else it})
+    if WRAPPERS.get(name, [""])[0] in gguf_layouts.LAYOUTS:
+        as_published(folder, CHECKPOINTS[name][1])
+        gguf_layouts.write(folder, out / "model.gguf")
+        return dict.fromkeys(["folder", "model.gguf"], logits(model, positions))
     flags = ["--outtype", "bf16", "--split-max-tensors", "16", "--outfile", out / "model.gguf"]
     flags += ["--no-mtp"] * name.startswith("qwen3.5")
     run = subprocess.run([sys.executable, "-c", CONVERT, llama_cpp, folder, *flags], capture_output=True, text=True)

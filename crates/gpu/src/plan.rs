@@ -7,8 +7,9 @@ use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
     IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Shape, Shared, Style, Tensor,
+    Updates, Variation,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -158,14 +159,19 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
     let Config { width: _, vocabulary: _, context: _, norm_epsilon: _, tied_head: _, rope, style, layers } =
         &shape.config;
     let Rope { unturned: _, frequencies, gain: _, pairing: _ } = rope;
-    let Style { normed_updates, activation, window_rope, scaled_embedding: _, norms_lack_one: _ } = style;
-    require(!normed_updates, "norms after attention and the network")?;
+    // The CPU looks embeddings up, and caps the logits that a GPU gives.
+    let Style { updates, activation, window_rope, ends: _, norms_lack_one: _ } = style;
+    require(*updates == Updates::Plain, "norms after attention and the network")?;
     require(*activation == Activation::SwiGlu, &format!("the activation {activation:?}"))?;
     require(!frequencies.is_empty() && window_rope.is_none(), "RoPE that is absent or differs by block")?;
     let LayerConfig { attention, feed_forward } = layer;
     let AttentionConfig { heads, projection, scale: _, window: _, sinks: _, output_biased: _ } = *attention;
     let key_width = match projection {
-        Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, norms: _ }) => head_width,
+        Projection::Grouped(GroupedConfig { head_width, norms, kv_heads: _, biased: _ }) => match norms {
+            HeadNorms::None | HeadNorms::Each | HeadNorms::Joint => head_width,
+            HeadNorms::WithValues => return Err("a norm of values".into()),
+        },
+        Projection::Varied(_, Variation::KeysAsValues) => return Err("keys that are also values".into()),
         Projection::Latent(latent) | Projection::Sparse(latent, _) => {
             let LatentConfig {
                 query_rank,
@@ -199,6 +205,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
     match *feed_forward {
         FeedForwardConfig::Dense(inner_width) => check_outputs(2 * inner_width)?,
         FeedForwardConfig::Experts(experts) => check_experts(experts)?,
+        FeedForwardConfig::SideBySide(..) => return Err("a dense network beside experts".into()),
     }
     formats.values().try_for_each(|&format| check_format(format))
 }
@@ -217,6 +224,7 @@ fn check_experts(config: ExpertsConfig) -> Result<(), String> {
     } = router;
     require(activation != Activation::GatedGelu, "experts with the activation GatedGelu")?;
     require(!matches!(shared, Shared::Gated(_)), "a shared expert with a gate")?;
+    require(shared == Shared::None || activation == Activation::SwiGlu, "a shared expert that is no SwiGLU")?;
     require(experts <= MOST_EXPERTS, &format!("{experts} experts"))?;
     check_outputs(2 * inner_width.max(shared.width().unwrap_or(0)))
 }

@@ -4,7 +4,7 @@
 pub use crate::decoder::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
     IndexerConfig, LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Shared,
-    Source, Style, Table, Tensor,
+    Source, Style, Table, Tensor, Updates, Variation,
 };
 pub use crate::random::bits as random_bits;
 
@@ -99,9 +99,9 @@ pub fn cpu_block(config: &Config, index: u16, source: &dyn Source) -> Block {
     Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), Precision::Half, index, source))))
 }
 
-/// Likewise, what a head that is not tied makes of `rows`.
+/// Likewise, what a head that is not tied makes of `rows`. A cap on logits is the CPU's to apply, afterwards.
 pub fn cpu_logits(config: &Config, source: &dyn Source, rows: &[f32]) -> Vec<f32> {
-    Head::load(config, Kernels::best(), source, None).logits(rows)
+    Head::load(config, Kernels::best(), source, None).products(rows)
 }
 
 /// Makes one long context of two caches that have had the same few rows: the whole pages that have these numbers.

@@ -218,7 +218,9 @@ impl Model {
         match self.head() {
             Some(head) => {
                 let on_device = self.offload.get().and_then(|offload| offload.logits(activations));
-                on_device.unwrap_or_else(|| head.logits(activations))
+                let mut logits = on_device.unwrap_or_else(|| head.products(activations));
+                head.cap(&mut logits);
+                logits
             }
             None => activations.chunks(hashed::WIDTH).flat_map(hashed::logits).collect(),
         }

@@ -29,7 +29,7 @@ pub const TURN_ENDS: [&str; 8] = [
     "<|call|>",
     "<end_of_turn>",
 ];
-const MORE_TURN_ENDS: [&str; 9] = [
+const MORE_TURN_ENDS: [&str; 10] = [
     "</s>",
     "<|eot|>",
     "<|eom|>",
@@ -39,6 +39,7 @@ const MORE_TURN_ENDS: [&str; 9] = [
     "<|observation|>",
     "<|user|>",
     "[e~[",
+    "<turn|>",
 ];
 /// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
 const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];

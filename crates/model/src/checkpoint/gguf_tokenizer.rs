@@ -53,6 +53,7 @@ impl<'a> Vocabulary<'a> {
         let (mut tokenizer, starts_with_bos) = match self.string("model") {
             "gpt2" => self.byte_level()?,
             "llama" => (self.sentence_piece()?, true),
+            "gemma4" => (self.with_marked_spaces(self.merges(), false), true),
             other => return Err(format!("its tokenizer, `{other}`, is not supported")),
         };
         self.obey_newer_keys(&mut tokenizer);
@@ -102,8 +103,11 @@ impl<'a> Vocabulary<'a> {
     /// GPT-2's kind, and whether such a model expects a first token of its own.
     fn byte_level(&self) -> Result<(Value, bool), String> {
         let pre = PreTokenizer::named(self.string("pre"))?;
-        let merges = list(self.metadata, "merges").iter().filter_map(Value::as_str);
-        Ok((pre.tokenizer(json!(self.ids), merges.collect()), pre.starts_with_bos))
+        Ok((pre.tokenizer(json!(self.ids), self.merges()), pre.starts_with_bos))
+    }
+
+    fn merges(&self) -> Value {
+        list(self.metadata, "merges").into()
     }
 
     /// Llama 2's kind. It has scores in place of merges: of all neighbours, those merge first whose
@@ -115,13 +119,19 @@ impl<'a> Vocabulary<'a> {
         scored.sort_by(|a, b| b.1.total_cmp(&a.1));
         let ranked = Vec::from_iter(scored.iter().map(|((text, _), _)| *text));
         let merges = merges::of_ranked(&ranked, |text| self.ids.contains_key(text))?;
+        Ok(self.with_marked_spaces(json!(merges), true))
+    }
 
-        let prefix = self.flag("add_space_prefix", true).then(|| json!({"type": "Prepend", "prepend": "▁"}));
+    /// A tokenizer that writes spaces as `▁`, cuts no words, and spells unknown letters as bytes.
+    fn with_marked_spaces(&self, merges: Value, usually_has_prefix: bool) -> Value {
+        let prefix = self
+            .flag("add_space_prefix", usually_has_prefix)
+            .then(|| json!({"type": "Prepend", "prepend": "▁"}));
         let spaces = json!({"type": "Replace", "pattern": {"String": " "}, "content": "▁"});
-        Ok(json!({
+        json!({
             "normalizer": {"type": "Sequence", "normalizers": Value::from_iter(prefix.into_iter().chain([spaces]))},
             "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "byte_fallback": true},
-        }))
+        })
     }
 
     /// The token with this role, if it is to be added to each text.
@@ -199,6 +209,18 @@ mod tests {
         metadata["tokenizer.ggml.bos_token_id"] = 2.into();
         metadata["tokenizer.ggml.eos_token_id"] = 0.into();
         assert_eq!(read(&metadata), (vec![2, 3, 4], vec![0]));
+    }
+
+    #[test]
+    fn gemma_4_merges_in_the_listed_order_and_adds_no_space() {
+        let metadata = json!({
+            "tokenizer.ggml.model": "gemma4", "tokenizer.ggml.bos_token_id": 0, "tokenizer.ggml.merges": ["a b", "▁ a", "\n \n"],
+            "tokenizer.ggml.tokens": ["<bos>", "▁", "a", "b", "▁a", "ab", "\n", "\n\n", "<0x7A>", "<|channel>"],
+            "tokenizer.ggml.token_type": [3, 1, 1, 1, 1, 1, 1, 1, 6, 4], "tokenizer.ggml.scores": vec![-1000; 10],
+        });
+        let text =
+            crate::text::Text::new(Vocabulary::read(&metadata).unwrap().settings().unwrap(), 10).unwrap();
+        assert_eq!(text.tokens("a ab a\n\nz<|channel>", true, 99).unwrap(), [0, 2, 1, 5, 4, 7, 8, 9]);
     }
 
     #[test]

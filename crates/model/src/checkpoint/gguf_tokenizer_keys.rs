@@ -3,7 +3,7 @@
 use crate::family::{matches, unsupported};
 use serde_json::{Value, json};
 
-/// They change no token of a single text, as llama.cpp reads them for the two kinds of tokenizer that we have.
+/// They change no token of a single text, as llama.cpp reads them for the kinds of tokenizer that we have.
 #[rustfmt::skip]
 const INERT: &[&str] = &[
     "ggml.*_token_id", "ggml.add_sep_token", "ggml.token_type_count",

@@ -12,9 +12,10 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 7] = [
+const WRAPPERS: [Wrapper; 8] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
+    Wrapper { model_type: "gemma4", text_type: "gemma4_text" },
     Wrapper { model_type: "mistral3", text_type: "mistral" },
     Wrapper { model_type: "qwen3_vl", text_type: "qwen3_vl_text" },
     Wrapper { model_type: "qwen3_vl_moe", text_type: "qwen3_vl_moe_text" },
@@ -25,7 +26,7 @@ const WRAPPERS: [Wrapper; 7] = [
 /// A wrapper's own fields. A `*` stands for any beginning or ending.
 #[rustfmt::skip]
 const PICTURE_FIELDS: &[&str] = &[
-    "vision_*", "video_*", "image_*", "mm_*", "*_token_index", "spatial_merge_size", "use_unified_vision_chunk",
+    "vision_*", "audio_*", "video_*", "image_*", "mm_*", "*_token_index", "spatial_merge_size", "use_unified_vision_chunk",
     "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index", "language_model_only",
 ];
 
@@ -34,7 +35,10 @@ const INHERITED_FIELDS: [&str; 4] =
     ["tie_word_embeddings", "quantization_config", "auto_map", "transformers_version"];
 
 /// What the names of its own tensors begin with, after `model.` or without.
-const PICTURE_TENSORS: [&str; 4] = ["vision_tower.", "visual.", "multi_modal_projector.", "mm_projector."];
+#[rustfmt::skip]
+const PICTURE_TENSORS: &[&str] = &[
+    "vision_tower.", "visual.", "multi_modal_projector.", "mm_projector.", "embed_vision.", "audio_tower.", "embed_audio.",
+];
 
 /// How the text model's tensors begin in a wrapper, and how they would in a folder of their own.
 const TEXT_TENSORS: [(&str, &str); 3] = [

@@ -41,17 +41,23 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("ffn_norm", &["post_attention_layernorm", "pre_feedforward_layernorm"]),
     ("post_attention_norm", &["post_attention_layernorm"]),
     ("post_ffw_norm", &["post_feedforward_layernorm"]),
+    ("post_ffw_norm_1", &["post_feedforward_layernorm_1"]),
+    ("pre_ffw_norm_2", &["pre_feedforward_layernorm_2"]),
+    ("post_ffw_norm_2", &["post_feedforward_layernorm_2"]),
+    ("layer_output_scale.weight", &["layer_scalar"]),
+    ("ffn_gate_inp_scale.weight", &["router.scale"]),
+    ("ffn_down_exps_scale.weight", &["router.per_expert_scale"]),
     ("ffn_gate", &["mlp.gate_proj"]),
     ("ffn_up", &["mlp.up_proj"]),
     ("ffn_down", &["mlp.down_proj"]),
-    ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate"]),
+    ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate", "router.proj"]),
     ("exp_probs_b.bias", &["mlp.gate.e_score_correction_bias", "block_sparse_moe.e_score_correction_bias"]),
     ("ffn_gate_exps", &["mlp.experts.{expert}.gate_proj", "block_sparse_moe.experts.{expert}.w1"]),
     ("ffn_up_exps", &["mlp.experts.{expert}.up_proj", "block_sparse_moe.experts.{expert}.w3"]),
     ("ffn_down_exps", &["mlp.experts.{expert}.down_proj", "block_sparse_moe.experts.{expert}.w2"]),
-    ("ffn_gate_up_exps.weight", &["mlp.experts.gate_up_proj"]),
+    ("ffn_gate_up_exps.weight", &["mlp.experts.gate_up_proj", "experts.gate_up_proj"]),
     ("ffn_gate_up_exps.bias", &["mlp.experts.gate_up_proj_bias"]),
-    ("ffn_down_exps.weight", &["mlp.experts.down_proj"]),
+    ("ffn_down_exps.weight", &["mlp.experts.down_proj", "experts.down_proj"]),
     ("ffn_down_exps.bias", &["mlp.experts.down_proj_bias"]),
     ("ffn_gate_inp_shexp", &["mlp.shared_expert_gate"]),
     ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj", "mlp.shared_expert.gate_proj"]),
@@ -60,8 +66,12 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
 ];
 
 /// The stems for which some GGUF files have another.
-const GGUF: &[(&str, &[&str])] =
-    &[("ffn_norm", &["ffn_norm", "post_attention_norm"]), ("ssm_a.weight", &["ssm_a"])];
+const GGUF: &[(&str, &[&str])] = &[
+    ("ffn_norm", &["ffn_norm", "post_attention_norm"]),
+    ("ssm_a.weight", &["ssm_a"]),
+    ("ffn_gate_inp_scale.weight", &["ffn_gate_inp.scale"]),
+    ("ffn_down_exps_scale.weight", &["ffn_down_exps.scale"]),
+];
 
 /// GGUF's tensors that may hold the rows of several of ours, in the order in which a config lists those.
 pub const FUSED: [(&str, &[&str]); 3] = [

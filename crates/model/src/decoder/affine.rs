@@ -55,6 +55,11 @@ impl Norm {
         Norm { weights, epsilon }
     }
 
+    /// For rows of `width`, with nothing learnt.
+    pub fn weightless(width: usize, epsilon: f32) -> Norm {
+        Norm::new(vec![1.0; width], epsilon)
+    }
+
     pub fn load(source: &dyn Source, stem: &str, epsilon: f32) -> Norm {
         Norm::new(source.vector(stem), epsilon)
     }

@@ -1,7 +1,7 @@
 //! The kind and the sizes of a block's attention.
 
 use super::geometry::Geometry;
-use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor};
+use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor, Variation};
 use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
 
@@ -30,13 +30,17 @@ pub enum Projection {
     Gated(GroupedConfig),
     /// No attention at all, but a state that each position updates.
     Recurrent(RecurrentConfig),
+    /// Grouped, with one thing changed.
+    Varied(GroupedConfig, Variation),
 }
 
 impl AttentionConfig {
     /// With the usual scale, and no window, sinks or output bias.
     pub fn new(heads: usize, projection: Projection) -> AttentionConfig {
         let head_width = match projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.head_width
+            }
             Projection::Recurrent(recurrent) => recurrent.key_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => {
                 latent.plain_width.saturating_add(latent.rotary_width)
@@ -53,7 +57,7 @@ impl AttentionConfig {
             Projection::Gated(GroupedConfig { biased: true, .. }) => {
                 return Err("its gated attention has biases".into());
             }
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => {
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.check(self.heads).map(|()| grouped.head_width)?
             }
             Projection::Recurrent(recurrent) => return recurrent.check(self.heads),
@@ -81,8 +85,9 @@ impl AttentionConfig {
 
     pub fn tensors(&self, width: usize) -> Vec<Tensor> {
         let mut tensors = match self.projection {
-            Projection::Grouped(grouped) => grouped.tensors(self.heads, width, false),
-            Projection::Gated(grouped) => grouped.tensors(self.heads, width, true),
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.tensors(self.heads, width, self.projection)
+            }
             Projection::Recurrent(recurrent) => return recurrent.tensors(self.heads, width),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
         };
@@ -115,7 +120,9 @@ impl AttentionConfig {
     /// Of all heads' values together.
     pub(super) fn values_width(&self) -> usize {
         match self.projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => self.heads * grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                self.heads * grouped.head_width
+            }
             Projection::Recurrent(recurrent) => self.heads * recurrent.value_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => self.heads * latent.value_width,
         }
@@ -123,7 +130,9 @@ impl AttentionConfig {
 
     pub(super) fn geometry(&self) -> Geometry {
         match self.projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.geometry(self.heads),
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.geometry(self.heads)
+            }
             Projection::Recurrent(_) => unreachable!("a recurrent part is no attention"),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.geometry(self.heads),
         }

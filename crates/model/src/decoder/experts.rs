@@ -100,6 +100,8 @@ pub struct Experts {
     width: usize,
     router: Affine,
     corrections: Vec<f32>,
+    /// Empty if all are 1.
+    gains: Vec<f32>,
     experts: Vec<FeedForward>,
     shared: Option<FeedForward>,
     shared_gate: Option<Affine>,
@@ -124,20 +126,34 @@ impl Experts {
             width,
             router: Affine::load(source, &["ffn_gate_inp"], width),
             corrections: source.bias("exp_probs_b"),
+            gains: Vec::new(),
             experts: (0..router.experts).map(expert).collect(),
             shared_gate: matches!(shared, Shared::Gated(_))
                 .then(|| Affine::load(source, &[SHARED_GATE], width)),
-            shared: shared.width().map(|inner_width| FeedForward::load(source, SHARED, width, inner_width)),
+            shared: shared
+                .width()
+                .map(|inner_width| FeedForward::load(source, SHARED, width, inner_width, activation)),
         }
     }
 
-    /// From `[rows][width]` to the same shape, at the start of `product`.
+    /// The same, with what each expert's weight is multiplied by.
+    pub fn with_gains(self, gains: Vec<f32>) -> Experts {
+        Experts { gains, ..self }
+    }
+
+    /// From `[rows][width]` to the same shape, at the start of `product`. The router sees `routed`, of that shape too.
     ///
     /// A row's output is the sum of its experts' weighted outputs in the order of their indices, and then of the
     /// shared network's. Threads only compute the terms, so the order owes nothing to them or to the batch.
-    pub fn apply<'a>(&self, kernels: Kernels, rows: &[f32], product: &'a mut Vec<f32>) -> &'a mut [f32] {
+    pub fn apply<'a>(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        routed: &[f32],
+        product: &'a mut Vec<f32>,
+    ) -> &'a mut [f32] {
         let row = |index: usize| index * self.width..(index + 1) * self.width;
-        let mut terms = self.assign(kernels, rows, product);
+        let mut terms = self.assign(kernels, routed, product);
         share_out(&mut terms, LARGE_TASK, |_, terms| {
             for Term { network, visitors, outputs } in terms {
                 let inputs = Vec::from_iter(visitors.iter().map(|&(index, _)| &rows[row(index)])).concat();
@@ -163,7 +179,9 @@ impl Experts {
         let logits = self.router.apply(kernels, rows, buffer).chunks_exact(self.experts.len());
         for (index, logits) in logits.enumerate() {
             for (expert, weight) in self.config.route(logits, &self.corrections) {
-                work[expert].visitors.push((index, weight));
+                work[expert]
+                    .visitors
+                    .push((index, self.gains.get(expert).map_or(weight, |gain| weight * gain)));
             }
         }
         work.retain(|term| !term.visitors.is_empty());

@@ -2,7 +2,7 @@
 
 use super::affine::{Affine, Norm};
 use super::geometry::Geometry;
-use super::{Source, Tensor, check_sizes, sigmoid};
+use super::{Projection, Source, Tensor, check_sizes, first, sigmoid};
 use relay_kernels::{Kernels, ReadAhead, share_out};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,15 @@ pub enum HeadNorms {
     Each,
     /// One over all query heads, and one over all key heads.
     Joint,
+    /// As `Each`, and each value head passes one without weights.
+    WithValues,
+}
+
+/// What a family adds to grouped-query attention, or leaves out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Variation {
+    /// Values have no matrix. They are the keys, before those are normed and turned.
+    KeysAsValues,
 }
 
 impl GroupedConfig {
@@ -42,20 +51,27 @@ impl GroupedConfig {
         Geometry { heads, kv_heads, key_width: head_width, value_width: head_width, values_at, row_width }
     }
 
-    pub fn tensors(&self, heads: usize, width: usize, is_gated: bool) -> Vec<Tensor> {
-        let matrices = [
-            ("attn_q", if is_gated { 2 * heads } else { heads }),
-            ("attn_k", self.kv_heads),
-            ("attn_v", self.kv_heads),
-        ]
-        .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
+    pub fn tensors(&self, heads: usize, width: usize, projection: Projection) -> Vec<Tensor> {
+        let query_heads = if matches!(projection, Projection::Gated(_)) { 2 * heads } else { heads };
+        let matrices = matrices(projection)
+            .iter()
+            .zip([query_heads, self.kv_heads, self.kv_heads])
+            .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
         let norms =
             NORMS.into_iter().zip([heads, self.kv_heads]).filter_map(|(stem, heads)| match self.norms {
                 HeadNorms::None => None,
-                HeadNorms::Each => Some(Tensor::vector(stem, self.head_width)),
+                HeadNorms::Each | HeadNorms::WithValues => Some(Tensor::vector(stem, self.head_width)),
                 HeadNorms::Joint => Some(Tensor::vector(stem, heads * self.head_width)),
             });
-        matrices.into_iter().flatten().chain(norms).collect()
+        matrices.flatten().chain(norms).collect()
+    }
+}
+
+/// The stems of the matrices for queries, for keys and, if there is one, for values.
+fn matrices(projection: Projection) -> &'static [&'static str] {
+    match projection {
+        Projection::Varied(_, Variation::KeysAsValues) => &["attn_q", "attn_k"],
+        _ => &["attn_q", "attn_k", "attn_v"],
     }
 }
 
@@ -68,8 +84,8 @@ const NORMS: [&str; 2] = ["attn_q_norm", "attn_k_norm"];
 pub struct Grouped {
     geometry: Geometry,
     query_key_value: Affine,
-    /// For queries, and for keys.
-    norms: Option<[Norm; 2]>,
+    /// For queries, keys and values, as far as they have one.
+    norms: Vec<Norm>,
     /// To a gate for each number of each head's result.
     gate: Option<Box<Affine>>,
 }
@@ -80,10 +96,10 @@ impl Grouped {
         heads: usize,
         width: usize,
         epsilon: f32,
-        is_gated: bool,
+        projection: Projection,
         source: &dyn Source,
     ) -> Grouped {
-        let (query_key_value, gate) = if is_gated {
+        let (query_key_value, gate) = if matches!(projection, Projection::Gated(_)) {
             let [both, keys, values] = ["attn_q", "attn_k", "attn_v"].map(|stem| source.table(stem));
             let rows = 0..2 * heads * config.head_width;
             let [queries, gates] =
@@ -91,15 +107,15 @@ impl Grouped {
             let affine = |rows: &[_]| Affine::new(source.pack(rows, width), width, Vec::new());
             (affine(&[queries, keys.all_rows(), values.all_rows()]), Some(affine(&[gates]).into()))
         } else {
-            (Affine::load(source, &["attn_q", "attn_k", "attn_v"], width), None)
+            (Affine::load(source, matrices(projection), width), None)
         };
-        Grouped {
-            geometry: config.geometry(heads),
-            query_key_value,
-            gate,
-            norms: (config.norms != HeadNorms::None)
-                .then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
-        }
+        let learnt = || NORMS.into_iter().map(|stem| Norm::load(source, stem, epsilon));
+        let norms = match config.norms {
+            HeadNorms::None => Vec::new(),
+            HeadNorms::Each | HeadNorms::Joint => learnt().collect(),
+            HeadNorms::WithValues => learnt().chain([Norm::weightless(config.head_width, epsilon)]).collect(),
+        };
+        Grouped { geometry: config.geometry(heads), query_key_value, gate, norms }
     }
 
     #[inline]
@@ -110,15 +126,31 @@ impl Grouped {
     /// From `[rows][width]` to `[rows][queries, keys, values]`, at the start of `buffer`.
     #[inline]
     pub fn project<'a>(&self, kernels: Kernels, rows: &[f32], buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
-        let projected = self.query_key_value.apply(kernels, rows, buffer);
-        if let Some(norms) = &self.norms {
+        let projected = if self.query_key_value.outputs() == self.geometry.row_width {
+            self.query_key_value.apply(kernels, rows, buffer)
+        } else {
+            self.with_keys_as_values(self.query_key_value.apply(kernels, rows, &mut Vec::new()), buffer)
+        };
+        if !self.norms.is_empty() {
             let mut normed = Vec::new();
             for row in projected.chunks_exact_mut(self.geometry.row_width) {
-                let (queries, keys) = row[..self.geometry.values_at].split_at_mut(self.geometry.keys_at());
-                for (norm, heads) in norms.iter().zip([queries, keys]) {
+                let (row, values) = row.split_at_mut(self.geometry.values_at);
+                let (queries, keys) = row.split_at_mut(self.geometry.keys_at());
+                for (norm, heads) in self.norms.iter().zip([queries, keys, values]) {
                     heads.copy_from_slice(norm.apply(kernels, heads, &mut normed));
                 }
             }
+        }
+        projected
+    }
+
+    /// From `[rows][queries, keys]` to `[rows][queries, keys, keys]`, at the start of `buffer`.
+    fn with_keys_as_values<'a>(&self, short: &[f32], buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
+        let Geometry { values_at, row_width, .. } = self.geometry;
+        let projected = first(buffer, short.len() / values_at * row_width);
+        for (row, short) in projected.chunks_exact_mut(row_width).zip(short.chunks_exact(values_at)) {
+            row[..values_at].copy_from_slice(short);
+            row[values_at..].copy_from_slice(&short[self.geometry.keys_at()..]);
         }
         projected
     }

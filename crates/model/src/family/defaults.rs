@@ -21,6 +21,10 @@ pub fn of(model_type: &str) -> Value {
             "vocab_size": 262_208, "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 256,
             "max_position_embeddings": 131_072, "tie_word_embeddings": true,
         }),
+        "gemma4_text" => json!({
+            "rms_norm_eps": 1e-6, "sliding_window": 512, "hidden_size_per_layer_input": 256, "tie_word_embeddings": true,
+            "head_dim": 256, "global_head_dim": 512, "num_key_value_heads": 4,
+        }),
         "glm4_moe" => {
             json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})
         }

@@ -21,6 +21,8 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("sliding_window", "attention.sliding_window"),
     ("sliding_window_pattern", "attention.sliding_window_pattern"),
     ("rope_local_base_freq", "rope.freq_base_swa"),
+    ("hidden_size_per_layer_input", "embedding_length_per_layer_input"),
+    ("num_kv_shared_layers", "attention.shared_kv_layers"),
     ("q_lora_rank", "attention.q_lora_rank"),
     ("kv_lora_rank", "attention.kv_lora_rank"),
     ("qk_rope_head_dim", "rope.dimension_count"),

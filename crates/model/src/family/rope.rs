@@ -47,11 +47,7 @@ impl Settings<'_> {
     }
 
     fn rope_over(&self, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
-        /// Far more than any model turns. A stranger's setting must not size an allocation.
-        const MOST_WIDTH: usize = 4096;
-        if width > MOST_WIDTH {
-            return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
-        }
+        check_width(width)?;
         self.expect("qk_rope_head_dim", width)?;
         let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
         let mut rope = Rope::plain(theta, width, pairing);
@@ -123,6 +119,16 @@ impl Settings<'_> {
         let kept = |pair: usize| 1.0 - (pair as f32 - low) / (high - low).max(1e-3);
         Ok((0..width / 2).map(|pair| blend(factor, kept(pair))).collect())
     }
+}
+
+/// A stranger's setting must not size an allocation.
+pub fn check_width(width: usize) -> Result<(), String> {
+    /// Far more than any model turns.
+    const MOST_WIDTH: usize = 4096;
+    if width > MOST_WIDTH {
+        return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
+    }
+    Ok(())
 }
 
 /// How much YaRN amplifies queries and keys, to keep attention as sharp over a context `factor` times as long.

@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 45);
+    assert_eq!(cases.len(), 49);
     cases
 }
 
@@ -183,6 +183,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "kimi-k2.5-int4/folder",
         "glm-5/folder",
         "qwen3.5-moe/folder",
+        "gemma4-moe/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::{fs, thread};
 
+use relay_model::{Model, ModelSpec};
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
@@ -24,7 +25,8 @@ fn every_family_outlives_the_loss_of_each_hop() {
 fn kill_each_hop(checkpoint: &Path) {
     let model = without_end_token(checkpoint);
     let mut swarm = Swarm::of(model.path().display().to_string().leak(), "--step-ms 10");
-    let mut holders = ["0..1", "1..2"].map(|span| swarm.pinned(&[span, span]));
+    let blocks = Model::open(&ModelSpec::Path(checkpoint.into())).unwrap().info().blocks;
+    let mut holders = ["0..1", &format!("1..{blocks}")].map(|span| swarm.pinned(&[span, span]));
     let mut session = swarm.generate(2, 300);
     for holders in &mut holders {
         // The windows are 24 positions long.

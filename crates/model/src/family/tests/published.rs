@@ -117,3 +117,55 @@ fn qwen3_5_397b() {
     assert_eq!(published(&[own.clone(), json!({"layer_types": "absent"})]), Ok(config));
     assert_names(published(&[own, json!({"output_gate_type": "sigmoid"})]), "output_gate_type");
 }
+
+fn gemma_4_26b() -> Value {
+    let types = Vec::from_iter(
+        (1..=30).map(|block| if block % 6 == 0 { "full_attention" } else { "sliding_attention" }),
+    );
+    let rope = json!({
+        "full_attention": {"rope_type": "proportional", "rope_theta": 1e6, "partial_rotary_factor": 0.25},
+        "sliding_attention": {"rope_type": "default", "rope_theta": 1e4},
+    });
+    json!({
+        "model_type": "gemma4_text", "num_hidden_layers": 30, "hidden_size": 2816, "max_position_embeddings": 262_144,
+        "layer_types": types, "sliding_window": 1024, "rope_parameters": rope, "use_bidirectional_attention": "vision",
+        "num_attention_heads": 16, "num_key_value_heads": 8, "head_dim": 256, "attention_bias": false,
+        "num_global_key_value_heads": 2, "global_head_dim": 512, "attention_k_eq_v": true,
+        "hidden_activation": "gelu_pytorch_tanh", "intermediate_size": 2112, "final_logit_softcapping": 30.0,
+        "enable_moe_block": true, "num_experts": 128, "top_k_experts": 8, "moe_intermediate_size": 704,
+        "hidden_size_per_layer_input": 0, "vocab_size_per_layer_input": 262_144, "num_kv_shared_layers": 0, "use_double_wide_mlp": false,
+    })
+}
+
+#[test]
+fn gemma_4_26b_as_published_and_as_transformers_saves_it() {
+    let config = published(&[gemma_4_26b()]).unwrap();
+    let turning = config.rope.frequencies.iter().filter(|&&frequency| frequency > 0.0).count();
+    assert_eq!((billions(&config), config.rope.width(), turning), (24, 512, 64));
+    let own = ["05", "11", "17", "23", "29"]
+        .map(|block| (block, json!({"head_dim": 512, "num_key_value_heads": 2})));
+    let saved = json!({"per_layer_config": Value::from_iter(own), "global_head_dim": "absent", "num_global_key_value_heads": "absent"});
+    assert_eq!(published(&[gemma_4_26b(), saved]).as_ref(), Ok(&config));
+    assert_eq!(
+        published(&[gemma_4_26b(), json!({"layer_types": "absent", "rope_parameters": "absent"})]),
+        Ok(config)
+    );
+}
+
+#[test]
+fn gemma_4_but_not_its_variants_whose_blocks_need_more_than_a_row() {
+    for (key, value) in [
+        ("hidden_size_per_layer_input", json!(256)),
+        ("hidden_size_per_layer_input", json!("absent")),
+        ("num_kv_shared_layers", json!(18)),
+        ("use_bidirectional_attention", json!("all")),
+        ("attention_bias", json!(true)),
+        ("attn_logit_softcapping", json!(50)),
+        ("final_logit_softcapping", json!(0)),
+        ("rope_theta", json!(5)),
+        ("layer_types", json!(vec!["sliding_attention"; 30])),
+        ("per_layer_config", json!({"05": {"sliding_window": 9}})),
+    ] {
+        assert_names(published(&[gemma_4_26b(), json!({key: value})]), key);
+    }
+}

@@ -1,0 +1,48 @@
+//! What few families change, for the whole model.
+//!
+//! A config's bytes are part of its checkpoint's identity. So these enums begin with the two cases that `false` and `true` are
+//! stored as, and grow only at their ends.
+
+use super::{Activation, Rope};
+use serde::{Deserialize, Serialize};
+
+/// The default is Llama's.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Style {
+    pub ends: Ends,
+    pub updates: Updates,
+    /// Whether each norm's weights are stored less 1.
+    pub norms_lack_one: bool,
+    /// Of dense networks.
+    pub activation: Activation,
+    /// For the blocks that have a sliding window.
+    pub window_rope: Option<Rope>,
+}
+
+/// What is done to embeddings, and to logits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Ends {
+    #[default]
+    Plain,
+    /// Embeddings are multiplied by the root of the width.
+    Scaled,
+    ScaledAndCapped(LogitCap),
+}
+
+/// Each logit becomes `limit * tanh(gain * logit / limit)`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogitCap {
+    pub gain: f32,
+    pub limit: f32,
+}
+
+/// How the outputs of attention and of the network join the residual stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Updates {
+    #[default]
+    Plain,
+    /// Each passes a norm first.
+    Normed,
+    /// The same, and the block then multiplies the whole stream by a learnt number.
+    NormedAndScaled,
+}
