@@ -104,6 +104,8 @@ CHECKPOINTS = {
     "gemma4": ("gemma4_text", GEMMA_4),
     "gemma4-moe": ("gemma4_text", {**GEMMA_4, "enable_moe_block": True, "num_experts": 4, "top_k_experts": 2,
                                    "moe_intermediate_size": 32, "intermediate_size": 64}),
+    "muse-glimmer": ("muse_glimmer_text", {**THREE_BLOCKS, "qk_scale_factor": 1.5, "output_multiplier": 1.25,
+                                           "final_logit_softcapping": 3.0, "rms_norm_eps": 0.05}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -121,6 +123,8 @@ WRAPPERS = {
     "qwen3.5-moe": ("qwen3_5_moe", {"vision_config": QWEN_VISION}),
     **dict.fromkeys(["gemma4", "gemma4-moe"], ("gemma4", {
         "vision_config": {**VISION, "num_key_value_heads": 1, "head_dim": 8, "position_embedding_size": 4}})),
+    "muse-glimmer": ("muse_glimmer", {"vision_config": {**VISION, "pos_emb_height": 2, "pos_emb_width": 2},
+                                      "out_hidden_size": 32, "projector_hidden_size": 8}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -162,6 +166,7 @@ def make_model(name, width, **changes):
             tensor.copy_((1 + steps / 8) / 4)
         elif "norm" in key:
             lacks_one = kind.startswith(("gemma3", "qwen3_5")) and "linear_attn" not in key
+            lacks_one |= kind == "muse_glimmer_text" and "layernorm" in key
             tensor.copy_((not lacks_one) + steps / 8)
         elif "A_log" in key:  # From heads that hardly forget to heads that forget at once.
             tensor.copy_(torch.linspace(-7, 2, len(tensor)))

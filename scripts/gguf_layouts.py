@@ -61,9 +61,30 @@ def gemma_4(text: Settings, tensors: Tensors) -> tuple[str, Settings, Tensors]:
     return "gemma4", keys, renamed(tensors, GEMMA_4_NAMES) | {"rope_freqs.weight": divisors}
 
 
+def muse_glimmer(text: Settings, tensors: Tensors) -> tuple[str, Settings, Tensors]:
+    keys = {
+        "attention.sliding_window": text["sliding_window"], "rope.freq_base": text["rope_parameters"]["rope_theta"],
+        "attention.sliding_window_pattern": [kind == "sliding_attention" for kind in text["layer_types"]],
+        "final_logit_softcapping": text["final_logit_softcapping"], "logit_scale": text["output_multiplier"],
+    }
+    width = text["head_dim"]
+    tensors = renamed(with_one(tensors, "layernorm.weight"), {"self_attn.gate_proj.": "attn_gate."})
+    for block in range(text["num_hidden_layers"]):
+        for stem, factor in [(f"blk.{block}.attn_q", text["qk_scale_factor"]), (f"blk.{block}.attn_k", 1.0)]:
+            # The two dimensions that RoPE turns together become neighbours.
+            tensors[f"{stem}.weight"] = tensors[f"{stem}.weight"].unflatten(0, (-1, 2, width // 2)).transpose(1, 2).flatten(0, 2)
+            tensors[f"{stem}_norm.weight"] = torch.full([width], factor)
+    return "muse-glimmer", keys, tensors
+
+
+def with_one(tensors: Tensors, ending: str) -> Tensors:
+    return {name: tensor + name.endswith(ending) for name, tensor in tensors.items()}
+
+
 # By the folder's `model_type`.
 LAYOUTS: dict[str, Callable[[Settings, Tensors], tuple[str, Settings, Tensors]]] = {
     "gemma4": gemma_4,
+    "muse_glimmer": muse_glimmer,
 }
 
 
@@ -99,6 +120,8 @@ def write(folder: Path, path: Path) -> None:
 
 def add_vocabulary(writer: gguf.GGUFWriter, model: Settings, architecture: str) -> None:
     writer.add_tokenizer_model("gemma4" if architecture == "gemma4" else "gpt2")
+    if architecture != "gemma4":
+        writer.add_tokenizer_pre("llama4")
     writer.add_token_list(sorted(model["vocab"], key=model["vocab"].get))
     writer.add_token_merges([" ".join(pair) for pair in model["merges"]])
     writer.add_bos_token_id(0)

@@ -170,6 +170,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
         Projection::Grouped(GroupedConfig { head_width, norms, kv_heads: _, biased: _ }) => match norms {
             HeadNorms::None | HeadNorms::Each | HeadNorms::Joint => head_width,
             HeadNorms::WithValues => return Err("a norm of values".into()),
+            HeadNorms::Weightless => return Err("norms without weights".into()),
         },
         Projection::Varied(_, Variation::KeysAsValues) => return Err("keys that are also values".into()),
         Projection::Latent(latent) | Projection::Sparse(latent, _) => {
@@ -184,7 +185,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
             check_outputs(query_rank.unwrap_or(0).max(heads * (plain_width + rotary_width)))?;
             latent_width + rotary_width
         }
-        Projection::Gated(_) => return Err("gated attention".into()),
+        Projection::Gated(_) | Projection::Varied(_, Variation::Gate) => return Err("gated attention".into()),
         Projection::Recurrent(_) => return Err("a recurrent state".into()),
     };
     if let Projection::Sparse(_, IndexerConfig { heads, head_width, chosen, pairing: _ }) = projection {

@@ -151,10 +151,10 @@ impl Model {
             return Ok(embedding);
         }
         let embedding = match self.checkpoint() {
-            None => Embedding::load(config, &Seeded::ends(config)),
-            Some(checkpoint) => {
-                PartWeights::load(checkpoint, Part::Embedding, |weights| Embedding::load(config, weights))?
-            }
+            None => Embedding::load(config, self.kernels, &Seeded::ends(config)),
+            Some(checkpoint) => PartWeights::load(checkpoint, Part::Embedding, |weights| {
+                Embedding::load(config, self.kernels, weights)
+            })?,
         };
         Ok(self.embedding.get_or_init(|| embedding))
     }

@@ -12,11 +12,12 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 8] = [
+const WRAPPERS: [Wrapper; 9] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
     Wrapper { model_type: "gemma4", text_type: "gemma4_text" },
     Wrapper { model_type: "mistral3", text_type: "mistral" },
+    Wrapper { model_type: "muse_glimmer", text_type: "muse_glimmer_text" },
     Wrapper { model_type: "qwen3_vl", text_type: "qwen3_vl_text" },
     Wrapper { model_type: "qwen3_vl_moe", text_type: "qwen3_vl_moe_text" },
     Wrapper { model_type: "qwen3_5", text_type: "qwen3_5_text" },
@@ -27,7 +28,7 @@ const WRAPPERS: [Wrapper; 8] = [
 #[rustfmt::skip]
 const PICTURE_FIELDS: &[&str] = &[
     "vision_*", "audio_*", "video_*", "image_*", "mm_*", "*_token_index", "spatial_merge_size", "use_unified_vision_chunk",
-    "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index", "language_model_only",
+    "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index", "language_model_only", "out_hidden_size",
 ];
 
 /// What a wrapper may say for its text model, and then goes before that model's own word.
@@ -38,6 +39,7 @@ const INHERITED_FIELDS: [&str; 4] =
 #[rustfmt::skip]
 const PICTURE_TENSORS: &[&str] = &[
     "vision_tower.", "visual.", "multi_modal_projector.", "mm_projector.", "embed_vision.", "audio_tower.", "embed_audio.",
+    "vision_adapter.", "vision_projection.",
 ];
 
 /// How the text model's tensors begin in a wrapper, and how they would in a folder of their own.

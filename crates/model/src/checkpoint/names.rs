@@ -30,7 +30,7 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("attn_sinks.weight", &["self_attn.sinks"]),
     ("attn_output", &["self_attn.o_proj"]),
     ("attn_qkv", &["linear_attn.in_proj_qkv"]),
-    ("attn_gate", &["linear_attn.in_proj_z"]),
+    ("attn_gate", &["linear_attn.in_proj_z", "self_attn.gate_proj"]),
     ("ssm_beta", &["linear_attn.in_proj_b"]),
     ("ssm_alpha", &["linear_attn.in_proj_a"]),
     ("ssm_conv1d", &["linear_attn.conv1d"]),

@@ -59,7 +59,7 @@ impl PreTokenizer {
                 starts_with_bos: true,
                 ..splitting(&[&cased_words("", ONE_DIGIT)])
             },
-            "gpt-4o" => {
+            "gpt-4o" | "llama4" => {
                 let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
                 PreTokenizer { ignores_merges: true, ..splitting(&[&pattern]) }
             }

@@ -146,11 +146,7 @@ impl Source for PartWeights<'_> {
     fn vector(&self, stem: &str) -> Vec<f32> {
         let (_, encoding, place) = self.find(stem, ".weight").expect("the config lists the vector");
         let mut vector = encoding.floats(&self.read(place));
-        // The norm within a recurrent part is stored whole in every model.
-        if self.checkpoint.manifest.config.style.norms_lack_one
-            && stem.ends_with("norm")
-            && stem != "ssm_norm"
-        {
+        if self.checkpoint.manifest.config.style.norms_lack_one.includes(stem) {
             vector.iter_mut().for_each(|weight| *weight += 1.0);
         }
         vector

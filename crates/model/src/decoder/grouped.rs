@@ -25,6 +25,8 @@ pub enum HeadNorms {
     Joint,
     /// As `Each`, and each value head passes one without weights.
     WithValues,
+    /// As `Each`, without weights.
+    Weightless,
 }
 
 /// What a family adds to grouped-query attention, or leaves out.
@@ -32,6 +34,8 @@ pub enum HeadNorms {
 pub enum Variation {
     /// Values have no matrix. They are the keys, before those are normed and turned.
     KeysAsValues,
+    /// A matrix of its own gives a gate for each number of each head's result.
+    Gate,
 }
 
 impl GroupedConfig {
@@ -59,11 +63,13 @@ impl GroupedConfig {
             .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
         let norms =
             NORMS.into_iter().zip([heads, self.kv_heads]).filter_map(|(stem, heads)| match self.norms {
-                HeadNorms::None => None,
+                HeadNorms::None | HeadNorms::Weightless => None,
                 HeadNorms::Each | HeadNorms::WithValues => Some(Tensor::vector(stem, self.head_width)),
                 HeadNorms::Joint => Some(Tensor::vector(stem, heads * self.head_width)),
             });
-        matrices.flatten().chain(norms).collect()
+        let gate = matches!(projection, Projection::Varied(_, Variation::Gate))
+            .then(|| Tensor::matrix(GATE, &[heads * self.head_width, width]));
+        matrices.flatten().chain(norms).chain(gate).collect()
     }
 }
 
@@ -79,6 +85,7 @@ fn matrices(projection: Projection) -> &'static [&'static str] {
 const SIGMOID_BYTES: usize = 64;
 
 const NORMS: [&str; 2] = ["attn_q_norm", "attn_k_norm"];
+const GATE: &str = "attn_gate";
 
 #[derive(Debug)]
 pub struct Grouped {
@@ -107,11 +114,16 @@ impl Grouped {
             let affine = |rows: &[_]| Affine::new(source.pack(rows, width), width, Vec::new());
             (affine(&[queries, keys.all_rows(), values.all_rows()]), Some(affine(&[gates]).into()))
         } else {
-            (Affine::load(source, matrices(projection), width), None)
+            let has_gate = matches!(projection, Projection::Varied(_, Variation::Gate));
+            (
+                Affine::load(source, matrices(projection), width),
+                has_gate.then(|| Affine::load(source, &[GATE], width).into()),
+            )
         };
         let learnt = || NORMS.into_iter().map(|stem| Norm::load(source, stem, epsilon));
         let norms = match config.norms {
             HeadNorms::None => Vec::new(),
+            HeadNorms::Weightless => NORMS.map(|_| Norm::weightless(config.head_width, epsilon)).into(),
             HeadNorms::Each | HeadNorms::Joint => learnt().collect(),
             HeadNorms::WithValues => learnt().chain([Norm::weightless(config.head_width, epsilon)]).collect(),
         };

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Style {
     pub ends: Ends,
     pub updates: Updates,
-    /// Whether each norm's weights are stored less 1.
-    pub norms_lack_one: bool,
+    pub norms_lack_one: NormsLackOne,
     /// Of dense networks.
     pub activation: Activation,
     /// For the blocks that have a sliding window.
@@ -27,6 +26,8 @@ pub enum Ends {
     /// Embeddings are multiplied by the root of the width.
     Scaled,
     ScaledAndCapped(LogitCap),
+    /// Embeddings pass a norm without weights.
+    NormedAndCapped(LogitCap),
 }
 
 /// Each logit becomes `limit * tanh(gain * logit / limit)`.
@@ -45,4 +46,28 @@ pub enum Updates {
     Normed,
     /// The same, and the block then multiplies the whole stream by a learnt number.
     NormedAndScaled,
+    /// As `Normed`, but these norms have an epsilon of their own.
+    NormedWith(f32),
+}
+
+/// Which norms' weights are stored less 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum NormsLackOne {
+    #[default]
+    None,
+    All,
+    InBlocks,
+}
+
+impl NormsLackOne {
+    /// Whether that holds for the vector with this stem.
+    pub fn includes(self, stem: &str) -> bool {
+        // The norm within a recurrent part is stored whole in every model.
+        let is_norm = stem.ends_with("norm") && stem != "ssm_norm";
+        match self {
+            NormsLackOne::None => false,
+            NormsLackOne::All => is_norm,
+            NormsLackOne::InBlocks => is_norm && stem != "output_norm",
+        }
+    }
 }

@@ -25,6 +25,10 @@ pub fn of(model_type: &str) -> Value {
             "rms_norm_eps": 1e-6, "sliding_window": 512, "hidden_size_per_layer_input": 256, "tie_word_embeddings": true,
             "head_dim": 256, "global_head_dim": 512, "num_key_value_heads": 4,
         }),
+        "muse_glimmer_text" => json!({
+            "rms_norm_eps": 1e-5, "sliding_window": 2048, "qk_scale_factor": 3.87, "output_multiplier": 0.196_116_135_138_184_04,
+            "final_logit_softcapping": 20, "head_dim": 128, "num_key_value_heads": 2,
+        }),
         "glm4_moe" => {
             json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})
         }

@@ -2,8 +2,8 @@
 
 use super::{Dialect, Family, Settings, qwen};
 use crate::decoder::{
-    AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, LayerConfig, Pairing, Projection,
-    RecurrentConfig, Shared, Style,
+    AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, LayerConfig, NormsLackOne, Pairing,
+    Projection, RecurrentConfig, Shared, Style,
 };
 
 pub const QWEN_3_5: Family =
@@ -22,9 +22,8 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
         let is_recurrent = listed.get(index).copied().unwrap_or(!(index + 1).is_multiple_of(period));
         LayerConfig { attention: if is_recurrent { recurrent } else { full }, feed_forward }
     })?;
-    // llama.cpp's converter has added the 1.
     Ok(Config {
-        style: Style { norms_lack_one: settings.dialect == Dialect::HuggingFace, ..Style::default() },
+        style: Style { norms_lack_one: settings.lacking_one(NormsLackOne::All), ..Style::default() },
         ..config
     })
 }

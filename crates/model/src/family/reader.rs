@@ -23,6 +23,7 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("rope_local_base_freq", "rope.freq_base_swa"),
     ("hidden_size_per_layer_input", "embedding_length_per_layer_input"),
     ("num_kv_shared_layers", "attention.shared_kv_layers"),
+    ("output_multiplier", "logit_scale"),
     ("q_lora_rank", "attention.q_lora_rank"),
     ("kv_lora_rank", "attention.kv_lora_rank"),
     ("qk_rope_head_dim", "rope.dimension_count"),

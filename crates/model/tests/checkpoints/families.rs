@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 49);
+    assert_eq!(cases.len(), 51);
     cases
 }
 
@@ -184,6 +184,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "glm-5/folder",
         "qwen3.5-moe/folder",
         "gemma4-moe/folder",
+        "muse-glimmer/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

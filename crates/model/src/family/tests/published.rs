@@ -169,3 +169,34 @@ fn gemma_4_but_not_its_variants_whose_blocks_need_more_than_a_row() {
         assert_names(published(&[gemma_4_26b(), json!({key: value})]), key);
     }
 }
+
+#[test]
+fn muse_glimmer_30b() {
+    let (types, thetas) = (
+        ["sliding_attention", "sliding_attention", "sliding_attention", "full_attention"],
+        [5e5, 5e5, 5e5, 0.0],
+    );
+    let own = json!({
+        "model_type": "muse_glimmer_text", "num_hidden_layers": 52, "hidden_size": 6656, "max_position_embeddings": 131_072,
+        "num_attention_heads": 32, "num_key_value_heads": 2, "head_dim": 128, "intermediate_size": 19_968, "hidden_activation": "silu",
+        "layer_types": types.repeat(13), "layer_rope_theta": thetas.repeat(13), "rope_parameters": {"rope_type": "default", "rope_theta": 5e5},
+        "sliding_window": 2048, "qk_scale_factor": 3.87, "post_norm_eps": 1e-8, "final_logit_softcapping": 20.0,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    let pairs = |block: usize| config.rope_of(&config.layers[block].attention).frequencies.len();
+    assert_eq!((billions(&config), pairs(2), pairs(3)), (25, 64, 0));
+    assert_eq!(
+        published(&[own.clone(), json!({"layer_types": "absent", "layer_rope_theta": "absent"})]),
+        Ok(config)
+    );
+    for (key, value) in [
+        ("layer_rope_theta", json!(vec![5e5; 52])),
+        ("layer_rope_theta", json!([1e4, 5e5, 5e5, 0.0].repeat(13))),
+        ("layer_types", json!(types)),
+        ("sliding_window", json!(null)),
+        ("attention_bias", json!(true)),
+        ("hidden_activation", json!("gelu")),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+}
