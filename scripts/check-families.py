@@ -33,7 +33,7 @@ VOCABULARY, WINDOW, FP8_TILE = 48, 24, 16
 TOKENS = [(i * i + 7 * i + i // 5) % VOCABULARY for i in range(521)]
 # The start, both sides of the window's edge, and past the KV cache's first and second page.
 POSITIONS = [0, 1, WINDOW - 1, WINDOW, 70, 149]
-# A recurrent state is folded after every 256 positions.
+# A recurrent state is folded after every 256 positions, and pools of 64 need as many for a choice.
 PAST_FOLDS = [255, 256, 520]
 # The logits' deviation is about 1. Ours differ by the rounding of the KV cache and of activations to 16 bits.
 TOLERANCE = 0.02
@@ -70,6 +70,8 @@ GEMMA_4 = {
     **THREE_BLOCKS, "tie_word_embeddings": True, "pad_token_id": 0,
     "global_head_dim": 32, "num_global_key_value_heads": 1, "attention_k_eq_v": True, "hidden_size_per_layer_input": 0,
     "final_logit_softcapping": 3.0, "use_bidirectional_attention": "vision"}
+MINIMAX_M3 = {**EXPERTS, "num_hidden_layers": 3, "dense_intermediate_size": 64, "shared_intermediate_size": 32,
+              "max_position_embeddings": 1024}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -106,6 +108,17 @@ CHECKPOINTS = {
                                    "moe_intermediate_size": 32, "intermediate_size": 64}),
     "muse-glimmer": ("muse_glimmer_text", {**THREE_BLOCKS, "qk_scale_factor": 1.5, "output_multiplier": 1.25,
                                            "final_logit_softcapping": 3.0, "rms_norm_eps": 0.05}),
+    # Its pools are whole pages of the KV cache, as the published ones are.
+    "minimax-m3": ("minimax_m3_vl_text", {
+        **MINIMAX_M3, "hidden_act": "swigluoai", "rope_theta": 1000.0, "partial_rotary_factor": 0.5, "rotary_dim": 8,
+        "moe_layer_freq": [0, 1, 1], "routed_scaling_factor": 2.0, "sparse_attention_config": {
+            "sparse_attention_freq": [0, 1, 1], "sparse_num_index_heads": 2, "sparse_index_dim": 32, "sparse_block_size": 64,
+            "sparse_topk_blocks": 3, "sparse_local_block": 1}}),
+    # By itself, with transformers' names for settings and tensors.
+    "minimax-m3-text": ("minimax_m3_vl_text", {
+        **MINIMAX_M3, "mlp_layer_types": ["sparse", "dense", "sparse"], "layer_types": ["indexed_attention"] * 3,
+        "swiglu_limit": 1.0, "swiglu_alpha": 1.25,
+        "index_n_heads": 2, "index_head_dim": 16, "index_block_size": 6, "index_topk_blocks": 4, "index_local_blocks": 2}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -125,6 +138,7 @@ WRAPPERS = {
         "vision_config": {**VISION, "num_key_value_heads": 1, "head_dim": 8, "position_embedding_size": 4}})),
     "muse-glimmer": ("muse_glimmer", {"vision_config": {**VISION, "pos_emb_height": 2, "pos_emb_width": 2},
                                       "out_hidden_size": 32, "projector_hidden_size": 8}),
+    "minimax-m3": ("minimax_m3_vl", {"vision_config": {**VISION, "image_size": 4}, "projector_hidden_size": 8}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -165,7 +179,7 @@ def make_model(name, width, **changes):
         elif kind == "gemma4_text" and "q_norm" in key:  # Nothing else scales its attention.
             tensor.copy_((1 + steps / 8) / 4)
         elif "norm" in key:
-            lacks_one = kind.startswith(("gemma3", "qwen3_5")) and "linear_attn" not in key
+            lacks_one = kind.startswith(("gemma3", "qwen3_5", "minimax_m3")) and "linear_attn" not in key
             lacks_one |= kind == "muse_glimmer_text" and "layernorm" in key
             tensor.copy_((not lacks_one) + steps / 8)
         elif "A_log" in key:  # From heads that hardly forget to heads that forget at once.
@@ -271,12 +285,15 @@ def to_int4(model, folder):
 def as_published(folder, settings):
     """transformers saves some settings in another form than their publishers, and we gave it theirs."""
     text = json.loads((folder / "config.json").read_text())["text_config"]
-    text = {key: value for key, value in text.items() if key not in ["per_layer_config"]}
+    text.pop("per_layer_config", None)
+    if "sparse_attention_config" in settings:
+        added = ("model_type", "layer_types", "mlp_layer_types", "rope_parameters", "index_")
+        text = {key: value for key, value in text.items() if not key.startswith(added)}
     rewrite(folder, {"text_config": text | settings}, lambda key, tensor: {key: tensor})
 
 
 def positions_of(name):
-    return POSITIONS + PAST_FOLDS * name.startswith("qwen3.5")
+    return POSITIONS + PAST_FOLDS * (name.startswith("qwen3.5") or name == "minimax-m3")
 
 
 def logits(model, positions):
@@ -298,6 +315,8 @@ def build(name, width, llama_cpp, out):
         theirs = logits(to_fp8(model, folder), positions)
         shutil.rmtree(out / "plain")
         return {"folder": theirs}
+    if name == "minimax-m3-text":
+        return {"folder": logits(model, positions)}
     if name.endswith("mxfp4"):
         to_mxfp4(model, folder)
     if name.endswith("int4"):

@@ -77,6 +77,30 @@ def muse_glimmer(text: Settings, tensors: Tensors) -> tuple[str, Settings, Tenso
     return "muse-glimmer", keys, tensors
 
 
+def minimax_m3(text: Settings, tensors: Tensors) -> tuple[str, Settings, Tensors]:
+    sparse = text["sparse_attention_config"]
+    keys = {
+        "rope.freq_base": text["rope_theta"], "rope.dimension_count": text["rotary_dim"],
+        "feed_forward_length": text["dense_intermediate_size"], "expert_feed_forward_length": text["intermediate_size"],
+        "leading_dense_block_count": text["moe_layer_freq"].index(1), "expert_count": text["num_local_experts"],
+        "expert_used_count": text["num_experts_per_tok"], "expert_shared_count": 1, "expert_gating_func": 2,
+        "expert_weights_scale": text["routed_scaling_factor"], "expert_weights_norm": True,
+        "attention.indexer.head_count": sparse["sparse_num_index_heads"], "attention.indexer.key_length": sparse["sparse_index_dim"],
+        "attention.indexer.top_k": sparse["sparse_topk_blocks"], "attention.indexer.block_size": sparse["sparse_block_size"],
+        "attention.indexer.local_blocks": sparse["sparse_local_block"],
+    }
+    tensors = with_one(tensors, "norm.weight")
+    for name in [name for name in tensors if ".experts.0." in name]:
+        each = [name.replace(".experts.0.", f".experts.{expert}.") for expert in range(text["num_local_experts"])]
+        tensors[name] = torch.stack([tensors.pop(one) for one in each])
+    names = {"post_attention_layernorm.": "ffn_norm.", "self_attn.index_": "indexer.", "block_sparse_moe.gate.": "ffn_gate_inp.",
+             "block_sparse_moe.e_score_correction_bias": "exp_probs_b.bias"}
+    for part, matrix in [("gate", "w1"), ("up", "w3"), ("down", "w2")]:
+        names[f"block_sparse_moe.experts.0.{matrix}."] = f"ffn_{part}_exps."
+        names[f"block_sparse_moe.shared_experts.{part}_proj."] = f"ffn_{part}_shexp."
+    return "minimax-m3", keys, renamed(tensors, names)
+
+
 def with_one(tensors: Tensors, ending: str) -> Tensors:
     return {name: tensor + name.endswith(ending) for name, tensor in tensors.items()}
 
@@ -85,6 +109,7 @@ def with_one(tensors: Tensors, ending: str) -> Tensors:
 LAYOUTS: dict[str, Callable[[Settings, Tensors], tuple[str, Settings, Tensors]]] = {
     "gemma4": gemma_4,
     "muse_glimmer": muse_glimmer,
+    "minimax_m3_vl": minimax_m3,
 }
 
 
@@ -121,7 +146,7 @@ def write(folder: Path, path: Path) -> None:
 def add_vocabulary(writer: gguf.GGUFWriter, model: Settings, architecture: str) -> None:
     writer.add_tokenizer_model("gemma4" if architecture == "gemma4" else "gpt2")
     if architecture != "gemma4":
-        writer.add_tokenizer_pre("llama4")
+        writer.add_tokenizer_pre("llama4" if architecture == "muse-glimmer" else "minimax-m2")
     writer.add_token_list(sorted(model["vocab"], key=model["vocab"].get))
     writer.add_token_merges([" ".join(pair) for pair in model["merges"]])
     writer.add_bos_token_id(0)

@@ -173,6 +173,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
             HeadNorms::Weightless => return Err("norms without weights".into()),
         },
         Projection::Varied(_, Variation::KeysAsValues) => return Err("keys that are also values".into()),
+        Projection::Varied(_, Variation::Indexer(_)) => return Err("an indexer over pools".into()),
         Projection::Latent(latent) | Projection::Sparse(latent, _) => {
             let LatentConfig {
                 query_rank,

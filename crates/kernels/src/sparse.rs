@@ -25,10 +25,7 @@ impl Kernels {
         let (width, precision) = (cache.shape.key_width, cache.shape.precision);
         assert!(positions <= cache.positions && queries.len() == weights.len() * width);
         assert!(weights.len().is_multiple_of(HEADS_TOGETHER));
-        // `[heads / 4][key width][4]`
-        let columns = Vec::from_iter(queries.chunks_exact(HEADS_TOGETHER * width).flat_map(|heads| {
-            (0..width).map(|dimension| std::array::from_fn(|head| bounded(heads[head * width + dimension])))
-        }));
+        let columns = columns(queries, width);
         let score = if precision == Precision::Half { score_page::<true> } else { score_page::<false> };
         let mut scores = vec![[0.0; PAGE_POSITIONS]; positions.div_ceil(PAGE_POSITIONS)];
         let page_bytes = PAGE_POSITIONS * width * precision.bytes();
@@ -41,6 +38,59 @@ impl Kernels {
         scores.truncate(positions);
         scores
     }
+
+    /// For each head of `queries[heads][key width]`, its product with each of the first `positions` keys of `cache`.
+    ///
+    /// Each is one chain of fused multiply-adds over the dimensions.
+    pub fn key_products(self, cache: &KvCache, positions: usize, queries: &[f32]) -> Vec<Vec<f32>> {
+        let (width, precision) = (cache.shape.key_width, cache.shape.precision);
+        assert!(positions <= cache.positions && queries.len().is_multiple_of(width));
+        let multiply =
+            if precision == Precision::Half { multiply_page::<true> } else { multiply_page::<false> };
+        let of_heads = |columns: &[[f32; HEADS_TOGETHER]]| {
+            let mut pages = vec![[[0.0; PAGE_POSITIONS]; HEADS_TOGETHER]; positions.div_ceil(PAGE_POSITIONS)];
+            share_out(&mut pages, PAGE_POSITIONS * width * precision.bytes(), |first, pages| {
+                for (page, products) in cache.pages[first..].iter().zip(pages) {
+                    multiply(self, page, columns, products);
+                }
+            });
+            (0..HEADS_TOGETHER).map(move |head| {
+                let mut products = Vec::from_iter(pages.iter().map(|page| page[head])).into_flattened();
+                products.truncate(positions);
+                products
+            })
+        };
+        columns(queries, width).chunks_exact(width).flat_map(of_heads).take(queries.len() / width).collect()
+    }
+}
+
+/// From `[heads][width]` to `[heads / 4][width][4]`. Zeros fill the last four.
+fn columns(queries: &[f32], width: usize) -> Vec<[f32; HEADS_TOGETHER]> {
+    Vec::from_iter(queries.chunks(HEADS_TOGETHER * width).flat_map(|heads| {
+        let at = move |head: usize, dimension: usize| {
+            heads.get(head * width + dimension).map_or(0.0, |&it| bounded(it))
+        };
+        (0..width).map(move |dimension| std::array::from_fn(|head| at(head, dimension)))
+    }))
+}
+
+fn multiply_page<const HALF: bool>(
+    kernels: Kernels,
+    page: &Lines,
+    columns: &[[f32; HEADS_TOGETHER]],
+    products: &mut [[f32; PAGE_POSITIONS]; HEADS_TOGETHER],
+) {
+    ReadAhead::follow(|ahead| {
+        dispatch!(kernels.0, simd => {
+            let keys = Strips::<HALF>::new(simd, page, 0..columns.len(), &mut ahead.cursor());
+            for (strip, products) in keys.scores(simd, columns).into_iter().zip(products) {
+                for (vector, products) in strip.into_iter().zip(products.as_chunks_mut().0) {
+                    // Zeros of either sign must rank alike.
+                    (vector + 0.0).store_array(products);
+                }
+            }
+        })
+    })
 }
 
 fn score_page<const HALF: bool>(
@@ -71,16 +121,26 @@ fn score_page<const HALF: bool>(
 }
 
 impl KvCache {
-    /// A cache that holds only these of its `positions`, in this order.
+    /// A cache that holds only these of its `positions`, in this order. A page that keeps its order is shared, and not copied.
     pub fn gather(&self, positions: &[usize]) -> KvCache {
         assert!(positions.iter().all(|&position| position < self.positions));
         let lines = self.pages.first().map_or(0, |page| page.get().len());
-        let blank = |_| Lines::from_fn(lines, |_| Line::default());
-        let mut pages = Vec::from_iter((0..positions.len().div_ceil(PAGE_POSITIONS)).map(blank));
+        let is_in_place = |page: &[usize]| {
+            page[0].is_multiple_of(PAGE_POSITIONS) && page.iter().zip(page[0]..).all(|(&at, next)| at == next)
+        };
+        let mut pages = Vec::from_iter(positions.chunks(PAGE_POSITIONS).map(|page| {
+            if is_in_place(page) {
+                self.pages[page[0] / PAGE_POSITIONS].clone()
+            } else {
+                Lines::from_fn(lines, |_| Line::default())
+            }
+        }));
         let copy =
             if self.shape.precision == Precision::Half { copy_slots::<u16> } else { copy_slots::<u32> };
-        share_out(&mut pages, LARGE_TASK, |first, pages| {
-            for (page, positions) in pages.iter_mut().zip(positions.chunks(PAGE_POSITIONS).skip(first)) {
+        let copied =
+            pages.iter_mut().zip(positions.chunks(PAGE_POSITIONS)).filter(|(_, page)| !is_in_place(page));
+        share_out(&mut Vec::from_iter(copied), LARGE_TASK, |_, copied| {
+            for (page, positions) in copied {
                 copy(self, positions, page.make_mut());
             }
         });

@@ -3,8 +3,8 @@
 
 pub use crate::decoder::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
-    IndexerConfig, LatentConfig, LayerConfig, Pairing, Projection, Rope, RouterConfig, Scoring, Shared,
-    Source, Style, Table, Tensor, Updates, Variation,
+    IndexerConfig, LatentConfig, LayerConfig, Pairing, PooledIndexerConfig, Projection, Rope, RouterConfig,
+    Scoring, Shared, Source, Style, Table, Tensor, Updates, Variation,
 };
 pub use crate::random::bits as random_bits;
 

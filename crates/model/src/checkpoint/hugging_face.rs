@@ -35,8 +35,8 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     let tied_head = may_tie && !stored.contains_key("lm_head.weight");
     // Older checkpoints carry RoPE's frequencies, which follow from the settings.
     stored.retain(|name, _| !name.ends_with(".inv_freq"));
-    // Qwen3.5's block for speculative decoding.
-    stored.retain(|name, _| !name.starts_with("mtp."));
+    // Qwen3.5's and MiniMax-M3's blocks for speculative decoding.
+    stored.retain(|name, _| !name.strip_prefix("model.").unwrap_or(name).starts_with("mtp."));
     let has_columns = json["model_type"] == "gpt_oss";
     let tensors = Tensors { dialect: Dialect::HuggingFace, stored, quantisation, has_columns };
     let settings = Settings {

@@ -12,10 +12,11 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 9] = [
+const WRAPPERS: [Wrapper; 10] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
     Wrapper { model_type: "gemma4", text_type: "gemma4_text" },
+    Wrapper { model_type: "minimax_m3_vl", text_type: "minimax_m3" },
     Wrapper { model_type: "mistral3", text_type: "mistral" },
     Wrapper { model_type: "muse_glimmer", text_type: "muse_glimmer_text" },
     Wrapper { model_type: "qwen3_vl", text_type: "qwen3_vl_text" },
@@ -29,6 +30,7 @@ const WRAPPERS: [Wrapper; 9] = [
 const PICTURE_FIELDS: &[&str] = &[
     "vision_*", "audio_*", "video_*", "image_*", "mm_*", "*_token_index", "spatial_merge_size", "use_unified_vision_chunk",
     "projector_*", "projection_*", "multimodal_projector_bias", "ignore_index", "language_model_only", "out_hidden_size",
+    "merged_hidden_size", "img_token_compression_config", "process_image_mode",
 ];
 
 /// What a wrapper may say for its text model, and then goes before that model's own word.
@@ -39,7 +41,7 @@ const INHERITED_FIELDS: [&str; 4] =
 #[rustfmt::skip]
 const PICTURE_TENSORS: &[&str] = &[
     "vision_tower.", "visual.", "multi_modal_projector.", "mm_projector.", "embed_vision.", "audio_tower.", "embed_audio.",
-    "vision_adapter.", "vision_projection.",
+    "vision_adapter.", "vision_projection.", "patch_merge_mlp.",
 ];
 
 /// How the text model's tensors begin in a wrapper, and how they would in a folder of their own.
@@ -72,7 +74,9 @@ pub fn text_config(config: &Value) -> Result<Option<Value>, String> {
         left.insert(key.into(), value.clone());
     }
     Reader::new(Dialect::HuggingFace, &left.into()).check_unread()?;
-    text.entry("model_type").or_insert(wrapper.text_type.into());
+    if text.get("model_type").is_none_or(|name| name == "") {
+        text.insert("model_type".into(), wrapper.text_type.into());
+    }
     Ok(Some(text.into()))
 }
 

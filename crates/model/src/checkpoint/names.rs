@@ -25,7 +25,10 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("attn_kv_b", &["self_attn.kv_b_proj"]),
     ("indexer.attn_q_b", &["self_attn.indexer.wq_b"]),
     ("indexer.attn_k", &["self_attn.indexer.wk"]),
-    ("indexer.k_norm", &["self_attn.indexer.k_norm"]),
+    ("indexer.k_norm", &["self_attn.indexer.k_norm", "self_attn.index_k_norm"]),
+    ("indexer.q_norm", &["self_attn.indexer.q_norm", "self_attn.index_q_norm"]),
+    ("indexer.q_proj", &["self_attn.indexer.q_proj", "self_attn.index_q_proj"]),
+    ("indexer.k_proj", &["self_attn.indexer.k_proj", "self_attn.index_k_proj"]),
     ("indexer.proj", &["self_attn.indexer.weights_proj"]),
     ("attn_sinks.weight", &["self_attn.sinks"]),
     ("attn_output", &["self_attn.o_proj"]),
@@ -60,9 +63,30 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("ffn_down_exps.weight", &["mlp.experts.down_proj", "experts.down_proj"]),
     ("ffn_down_exps.bias", &["mlp.experts.down_proj_bias"]),
     ("ffn_gate_inp_shexp", &["mlp.shared_expert_gate"]),
-    ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj", "mlp.shared_expert.gate_proj"]),
-    ("ffn_up_shexp", &["mlp.shared_experts.up_proj", "mlp.shared_expert.up_proj"]),
-    ("ffn_down_shexp", &["mlp.shared_experts.down_proj", "mlp.shared_expert.down_proj"]),
+    (
+        "ffn_gate_shexp",
+        &[
+            "mlp.shared_experts.gate_proj",
+            "mlp.shared_expert.gate_proj",
+            "block_sparse_moe.shared_experts.gate_proj",
+        ],
+    ),
+    (
+        "ffn_up_shexp",
+        &[
+            "mlp.shared_experts.up_proj",
+            "mlp.shared_expert.up_proj",
+            "block_sparse_moe.shared_experts.up_proj",
+        ],
+    ),
+    (
+        "ffn_down_shexp",
+        &[
+            "mlp.shared_experts.down_proj",
+            "mlp.shared_expert.down_proj",
+            "block_sparse_moe.shared_experts.down_proj",
+        ],
+    ),
 ];
 
 /// The stems for which some GGUF files have another.
@@ -73,11 +97,12 @@ const GGUF: &[(&str, &[&str])] = &[
     ("ffn_down_exps_scale.weight", &["ffn_down_exps.scale"]),
 ];
 
-/// GGUF's tensors that may hold the rows of several of ours, in the order in which a config lists those.
-pub const FUSED: [(&str, &[&str]); 3] = [
+/// The stored tensors that may hold the rows of several of ours, in the order in which a config lists those.
+pub const FUSED: [(&str, &[&str]); 4] = [
     ("attn_qkv.", &["attn_q.", "attn_k.", "attn_v."]),
     ("attn_qkv_gate.", &["attn_qkv.", "attn_gate."]),
     ("ssm_beta_alpha.", &["ssm_beta.", "ssm_alpha."]),
+    (".gate_up_proj.", &[".gate_proj.", ".up_proj."]),
 ];
 
 /// The names under which a file may hold our tensor `name`, of a block or of the ends. There is at least one.

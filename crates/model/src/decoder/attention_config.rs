@@ -50,6 +50,10 @@ impl AttentionConfig {
         AttentionConfig { heads, projection, scale, window: None, sinks: false, output_biased: false }
     }
 
+    pub fn has_indexer(&self) -> bool {
+        matches!(self.projection, Projection::Sparse(..) | Projection::Varied(_, Variation::Indexer(_)))
+    }
+
     pub fn check(&self, rope: &Rope) -> Result<(), String> {
         /// Keeps scores finite, as the kernel needs them. Real scales are below 1.
         const MOST_SCALE: f32 = 65_536.0;
@@ -65,11 +69,15 @@ impl AttentionConfig {
                 latent.check(self.heads).map(|()| latent.rotary_width)?
             }
         };
-        if let Projection::Sparse(latent, indexer) = self.projection {
-            indexer.check(&latent)?;
-            if self.window.is_some() {
-                return Err("it has both an indexer and a sliding window".into());
+        match self.projection {
+            Projection::Sparse(latent, indexer) => indexer.check(&latent)?,
+            Projection::Varied(grouped, Variation::Indexer(indexer)) => {
+                indexer.check(grouped.kv_heads, rope)?
             }
+            _ => {}
+        }
+        if self.has_indexer() && self.window.is_some() {
+            return Err("it has both an indexer and a sliding window".into());
         }
         if rope.width() != turned {
             return Err("its RoPE factors do not fit its heads".into());
@@ -91,9 +99,13 @@ impl AttentionConfig {
             Projection::Recurrent(recurrent) => return recurrent.tensors(self.heads, width),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
         };
-        if let Projection::Sparse(latent, indexer) = self.projection {
-            tensors.extend(indexer.tensors(&latent, width));
-        }
+        tensors.extend(match self.projection {
+            Projection::Sparse(latent, indexer) => indexer.tensors(&latent, width),
+            Projection::Varied(grouped, Variation::Indexer(indexer)) => {
+                indexer.tensors(grouped.kv_heads, width)
+            }
+            _ => Vec::new(),
+        });
         tensors.extend(self.sinks.then(|| Tensor::vector("attn_sinks", self.heads)));
         tensors.extend(Tensor::affine("attn_output", &[width, self.values_width()], self.output_biased));
         tensors
@@ -112,6 +124,7 @@ impl AttentionConfig {
         let geometry = self.geometry();
         let of_indexer = match self.projection {
             Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
+            Projection::Varied(_, Variation::Indexer(indexer)) => Some(indexer.kv_shape(precision)),
             _ => None,
         };
         std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)

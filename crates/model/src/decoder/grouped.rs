@@ -2,7 +2,7 @@
 
 use super::affine::{Affine, Norm};
 use super::geometry::Geometry;
-use super::{Projection, Source, Tensor, check_sizes, first, sigmoid};
+use super::{PooledIndexerConfig, Projection, Source, Tensor, check_sizes, first, sigmoid};
 use relay_kernels::{Kernels, ReadAhead, share_out};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub enum Variation {
     KeysAsValues,
     /// A matrix of its own gives a gate for each number of each head's result.
     Gate,
+    /// A row attends only to the positions that this chooses.
+    Indexer(PooledIndexerConfig),
 }
 
 impl GroupedConfig {

@@ -48,15 +48,19 @@ impl IndexerConfig {
         ]
     }
 
-    /// It has only keys, so the value is said to lie within the key.
     pub fn kv_shape(&self, precision: Precision) -> KvShape {
-        KvShape { key_width: self.head_width, value_width: 1, value_is_in_key: true, precision }
+        keys_only(self.head_width, precision)
     }
+}
+
+/// An indexer has only keys, so the value is said to lie within the key.
+pub fn keys_only(key_width: usize, precision: Precision) -> KvShape {
+    KvShape { key_width, value_width: 1, value_is_in_key: true, precision }
 }
 
 #[derive(Debug)]
 pub struct Indexer {
-    pub config: IndexerConfig,
+    config: IndexerConfig,
     rope: Rope,
     query: Affine,
     /// To the key, and a weight for each head.
@@ -68,9 +72,19 @@ pub struct Indexer {
 /// What the indexer makes of one row.
 pub struct Index {
     /// `[heads][head width]`
-    queries: Vec<f32>,
+    pub queries: Vec<f32>,
     pub key: Vec<f32>,
-    weights: Vec<f32>,
+    /// For each head, if the heads' scores are summed.
+    pub weights: Vec<f32>,
+}
+
+impl Index {
+    /// False if a number is not finite, or would be clamped.
+    pub fn is_sound(&self, precision: Precision) -> bool {
+        are_within(&self.queries, MOST_ATTENDED)
+            && are_within(&self.key, precision.largest_cached())
+            && are_within(&self.weights, f32::MAX)
+    }
 }
 
 impl Indexer {
@@ -120,18 +134,12 @@ impl Indexer {
     ///
     /// The original scales all scores by a positive constant, which changes no choice.
     pub fn choose(&self, kernels: Kernels, index: &Index, keys: &KvCache, position: usize) -> Choice {
-        let is_sound = are_within(&index.queries, MOST_ATTENDED)
-            && are_within(&index.key, keys.precision().largest_cached())
-            && are_within(&index.weights, f32::MAX);
-        if !is_sound {
-            return Choice::Spoilt;
-        }
         if position < self.config.chosen {
             return Choice::All;
         }
         let scores = kernels.index_scores(keys, position + 1, &index.queries, &index.weights);
         if are_within(&scores, f32::MAX) {
-            Choice::Only(best(&scores, self.config.chosen))
+            Choice::Only(vec![best(&scores, self.config.chosen)])
         } else {
             Choice::Spoilt
         }
@@ -140,14 +148,14 @@ impl Indexer {
 
 pub enum Choice {
     All,
-    /// These positions, in order.
-    Only(Vec<usize>),
+    /// For each key-value head, equally many positions, in order.
+    Only(Vec<Vec<usize>>),
     /// A number was not finite, or was clamped, so there is no right choice.
     Spoilt,
 }
 
 /// The indices of the `count` greatest of more than so many scores, in order. Ties go to the lower index.
-fn best(scores: &[f32], count: usize) -> Vec<usize> {
+pub fn best(scores: &[f32], count: usize) -> Vec<usize> {
     let mut indices = Vec::from_iter(0..scores.len());
     indices.select_nth_unstable_by(count, |&a, &b| scores[b].total_cmp(&scores[a]).then(a.cmp(&b)));
     indices.truncate(count);

@@ -14,6 +14,10 @@ pub fn of(model_type: &str) -> Value {
             json!({"rms_norm_eps": 1e-6, "rope.partial_rotary_factor": 0.25})
         }
         "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
+        "minimax_m3" | "minimax_m3_vl_text" => json!({
+            "rms_norm_eps": 1e-6, "rope.rope_theta": 5e6, "rope.partial_rotary_factor": 1, "routed_scaling_factor": 2,
+            "index_n_heads": 4, "index_head_dim": 128, "index_block_size": 128, "index_topk_blocks": 16, "index_local_blocks": 1,
+        }),
         "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
         "gemma3_text" => json!({
             "rms_norm_eps": 1e-6, "sliding_window": 4096, "rope.rope_theta": 1e6, "query_pre_attn_scalar": 256,

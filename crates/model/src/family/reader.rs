@@ -30,6 +30,9 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("index_n_heads", "attention.indexer.head_count"),
     ("index_head_dim", "attention.indexer.key_length"),
     ("index_topk", "attention.indexer.top_k"),
+    ("index_topk_blocks", "attention.indexer.top_k"),
+    ("index_block_size", "attention.indexer.block_size"),
+    ("index_local_blocks", "attention.indexer.local_blocks"),
     ("indexer_types", "attention.indexer.types"),
     ("linear_num_key_heads", "ssm.group_count"),
     ("linear_num_value_heads", "ssm.time_step_rank"),
@@ -62,12 +65,22 @@ const ROPE_OBJECTS: [&str; 2] = ["rope_scaling", "rope_parameters"];
 const LOOSE_ROPE_FIELDS: [&str; 3] =
     ["rope_theta", "partial_rotary_factor", "original_max_position_embeddings"];
 
+/// The object in which MiniMax has its indexer's settings, and for each of transformers' names its field there.
+const INDEXER_OBJECT: &str = "sparse_attention_config";
+const INDEXER_FIELDS: [(&str, &str); 5] = [
+    ("index_n_heads", "sparse_num_index_heads"),
+    ("index_head_dim", "sparse_index_dim"),
+    ("index_block_size", "sparse_block_size"),
+    ("index_topk_blocks", "sparse_topk_blocks"),
+    ("index_local_blocks", "sparse_local_block"),
+];
+
 pub struct Reader<'a> {
     dialect: Dialect,
     architecture: &'a str,
     /// Whether a setting that nothing knows can be taken for its publisher's note.
     may_have_notes: bool,
-    /// By the file's own keys. A field of one of RoPE's objects is `OBJECT.FIELD`.
+    /// By the file's own keys. A field of one of the objects above is `OBJECT.FIELD`.
     values: BTreeMap<String, &'a Value>,
     read: RefCell<BTreeSet<String>>,
     /// The first setting that was read and made no sense.
@@ -79,7 +92,8 @@ impl<'a> Reader<'a> {
     pub fn new(dialect: Dialect, json: &'a Value) -> Reader<'a> {
         let mut values = BTreeMap::new();
         for (key, value) in json.as_object().into_iter().flatten() {
-            match value.as_object().filter(|_| ROPE_OBJECTS.contains(&key.as_str())) {
+            match value.as_object().filter(|_| ROPE_OBJECTS.contains(&key.as_str()) || key == INDEXER_OBJECT)
+            {
                 Some(fields) => {
                     values.extend(fields.iter().map(|(field, value)| (format!("{key}.{field}"), value)))
                 }
@@ -169,7 +183,13 @@ impl<'a> Reader<'a> {
                 let nested = fields.flat_map(|field| ROPE_OBJECTS.map(|object| format!("{object}.{field}")));
                 nested.chain(LOOSE_ROPE_FIELDS.contains(&field).then(|| field.into())).collect()
             }
-            (Dialect::HuggingFace, None) => vec![name.into()],
+            (Dialect::HuggingFace, None) => {
+                let nested = INDEXER_FIELDS.iter().filter(|(ours, _)| *ours == name);
+                [name.into()]
+                    .into_iter()
+                    .chain(nested.map(|(_, field)| format!("{INDEXER_OBJECT}.{field}")))
+                    .collect()
+            }
         }
     }
 }

@@ -40,6 +40,11 @@ impl Settings<'_> {
                 self.expect("rotary_dim", width).map(|()| width)?
             }
         };
+        self.rope_on_first(width, head_width, pairing)
+    }
+
+    /// RoPE for the first `width` dimensions of a head of `head_width`.
+    pub fn rope_on_first(&self, width: usize, head_width: usize, pairing: Pairing) -> Result<Rope, String> {
         Ok(Rope {
             unturned: head_width.saturating_sub(width),
             ..self.rope_over(width, pairing, Ramp::USUAL)?

@@ -141,7 +141,11 @@ fn is_neutral(name: &str, value: &Value) -> bool {
         "expert_weights_scale" | "expert_group_count" | "expert_group_used_count" | "expert_gating_func" => {
             json!([0, 1])
         }
-        "expert_used_count" | "attention.max_alibi_bias" | "attention.clamp_kqv" | "attention.scale" => {
+        "num_reward_heads"
+        | "expert_used_count"
+        | "attention.max_alibi_bias"
+        | "attention.clamp_kqv"
+        | "attention.scale" => {
             json!([0])
         }
         _ => json!([]),

@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 51);
+    assert_eq!(cases.len(), 54);
     cases
 }
 
@@ -185,6 +185,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "qwen3.5-moe/folder",
         "gemma4-moe/folder",
         "muse-glimmer/folder",
+        "minimax-m3/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

@@ -200,3 +200,49 @@ fn muse_glimmer_30b() {
         assert_names(published(&[own.clone(), json!({key: value})]), key);
     }
 }
+
+#[test]
+fn minimax_m3() {
+    let later = Vec::from_iter((0..60).map(|block| u8::from(block >= 3)));
+    let sparse = json!({
+        "use_sparse_attention": true, "sparse_attention_freq": later, "sparse_disable_index_value": later, "sparse_score_type": "max",
+        "sparse_num_index_heads": 4, "sparse_index_dim": 128, "sparse_block_size": 128, "sparse_topk_blocks": 16,
+        "sparse_init_block": 0, "sparse_local_block": 1,
+    });
+    let own = json!({
+        "model_type": "minimax_m3", "auto_map": {"AutoConfig": "its own"}, "sparse_attention_config": sparse,
+        "num_hidden_layers": 60, "hidden_size": 6144, "max_position_embeddings": 1_048_576, "use_gemma_norm": true,
+        "num_attention_heads": 64, "num_key_value_heads": 4, "head_dim": 128, "use_qk_norm": true, "qk_norm_type": "per_head",
+        "rope_theta": 5_000_000, "rotary_dim": 64, "partial_rotary_factor": 0.5, "attention_output_gate": false,
+        "hidden_act": "swigluoai", "swiglu_alpha": 1.702, "swiglu_limit": 7.0, "moe_layer_freq": later,
+        "intermediate_size": 3072, "dense_intermediate_size": 12_288, "shared_intermediate_size": 3072, "n_shared_experts": 1,
+        "num_local_experts": 128, "num_experts_per_tok": 4, "scoring_func": "sigmoid", "use_routing_bias": true,
+        "routed_scaling_factor": 2.0, "num_mtp_modules": 7, "num_nextn_predict_layers": 1,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    let indexers = config.layers.iter().filter(|layer| layer.attention.has_indexer()).count();
+    assert_eq!((billions(&config), indexers, config.rope.unturned), (423, 57, 64));
+    for (key, value) in [
+        ("sparse_score_type", json!("mean")),
+        ("sparse_init_block", json!(1)),
+        ("sparse_local_block", json!(0)),
+        ("sparse_num_index_heads", json!(1)),
+        ("sparse_disable_index_value", json!(vec![0; 60])),
+        ("sparse_attention_freq", json!([1])),
+        ("use_sparse_attention", json!(false)),
+        ("sparse_unheard_of", json!(1)),
+    ] {
+        let changed = json!({"sparse_attention_config": joined(&[sparse.clone(), json!({key: value})])});
+        assert_names(published(&[own.clone(), changed]), key);
+    }
+    for (key, value) in [
+        ("rotary_dim", json!(32)),
+        ("hidden_act", json!("gelu")),
+        ("use_gemma_norm", json!(false)),
+        ("attention_output_gate", json!(true)),
+        ("first_k_dense_replace", json!(1)),
+        ("index_topk_blocks", json!(8)),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+}
