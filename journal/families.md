@@ -96,6 +96,34 @@ GLM-4.7 and DeepSeek-V3.2, a history with tools, thoughts, a call and its result
 
 Not checked were the templates of Kimi K2.5 and GLM-5, and MiniMax's `tokenizer.json`. That a GGUF file of MiniMax needs NFC is from memory. A newer file says so itself.
 
+## Gemma 4, Muse Glimmer and MiniMax-M3
+
+Three more of the most wanted models were refused, though their blocks pass on only a row. These checkpoints have three blocks, so that
+`tests/test_chains.py` can put each on three peers.
+
+| checkpoint | from a folder | from GGUF | needed |
+| --- | --- | --- | --- |
+| Gemma 4, dense | 4.6e-3 | 4.6e-3 | two sizes of head, normed values, keys as values, a scale after each block, capped logits |
+| Gemma 4, with experts | 2.4e-3 | 2.4e-3 | a dense network beside them, a router with a norm of its own |
+| Muse Glimmer | 5.4e-3 | 5.6e-3 | norms without weights, a gate's own matrix, blocks without RoPE, a second epsilon |
+| MiniMax-M3 as published, in pools of 64, up to position 520 | 2.5e-3 | 2.5e-3 | an indexer over pools, a clamped shared expert |
+| MiniMax-M3 as transformers saves it, in pools of 6 | 2.7e-3 | | gate and up in one matrix |
+
+llama.cpp's converter was not at hand, so these GGUF files are written by us, after reading its source. llama.cpp 9222 ran the two of Gemma 4, and gave transformers'
+log-probabilities within 0.04. It knows neither of the other architectures. A mistake in our reading of those would be in both the writer and the reader.
+
+- **Three flags of `Style` became enums**, for the same reason as above. Bytes after the manifest's end would also have kept old identities, but an older build
+  ignores those, where it refuses a variant that it does not know.
+- **A pool is whole pages.** The published pools have 128 positions and a page has 64, so a head's chosen pools are a list of pointers. `gather` now shares any page that keeps its order.
+  By arithmetic, copying would have moved 4 MB for each row and block. It has not been timed.
+- **A row's own pool must be among the chosen.** Then all its heads see equally many positions, and attention needs no change. `sparse_local_block: 0` is refused.
+- **The CPU caps logits**, also a GPU's, so Gemma's head of 262,144 outputs can stay on a gateway's GPU with no new kernel.
+- **Pairs that do not turn have a frequency of zero.** Gemma 4 turns 64 of 256 pairs, whose two halves lie 256 apart, so they are no prefix of the head.
+- **Keys as values save weights, and no cache.** The keys are then normed with weights and turned, and the values are not.
+
+Wrong guess: that `rotary_dim` says how much of MiniMax-M3's heads is turned. transformers saves 64 and heeds only `partial_rotary_factor`, and llama.cpp heeds only `rotary_dim`.
+The published file has both. One that transformers has saved gets transformers' reading, and any other is refused unless the two agree.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

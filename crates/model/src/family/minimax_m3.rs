@@ -96,7 +96,8 @@ fn in_folder(settings: &Settings<'_>) -> Result<(Blocks, [usize; 3]), String> {
         return Err(settings.reader.unsupported(NO_VALUES));
     }
     let inner_width = settings.count("intermediate_size")?;
-    settings.expect("moe_intermediate_size", inner_width)?;
+    // Some files repeat it, and the tensors' shapes show which of the two is right.
+    settings.optional::<usize>("moe_intermediate_size");
     let widths = [
         settings.count("dense_intermediate_size")?,
         inner_width,
