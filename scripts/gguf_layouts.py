@@ -37,7 +37,7 @@ def renamed(tensors: Tensors, own_names: dict[str, str]) -> Tensors:
     def rename(name: str) -> str:
         block, rest = re.findall(r"(?:model\.|language_model\.)*(?:layers\.(\d+)\.)?(.+)", name)[0]
         old, new = next(pair for pair in (NAMES | own_names).items() if rest.startswith(pair[0]))
-        return (f"blk.{block}." if block else "") + new + rest.removeprefix(old)
+        return f"blk.{block}." * bool(block) + f"{new}{rest.removeprefix(old)}"
 
     return {rename(name): tensor for name, tensor in tensors.items()}
 
