@@ -299,7 +299,7 @@ impl Model {
 
     /// The checkpoint's chat template, or a plain one if it has none.
     pub fn chat_template(&self) -> ChatTemplate {
-        self.text().chat_template(&self.info.end_tokens)
+        self.text().chat_template(&self.info().end_tokens)
     }
 
     /// How its files say to sample from it, with the seed 0. Like a request's settings, these are a stranger's word.

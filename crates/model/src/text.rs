@@ -1,5 +1,6 @@
 //! Between text and tokens.
 
+use crate::chat::atem;
 use crate::controls::Controls;
 use crate::encoder::{Encoder, Reading};
 use crate::{ChatTemplate, InputError, Sampling, recommended, tokenizer};
@@ -18,8 +19,8 @@ const LONGEST_TEMPLATE: usize = 1 << 20;
 const MOST_END_TOKENS: usize = 64;
 
 /// Chat models end their turn with one of these, which their files often fail to say. The list is part of a GGUF
-/// file's identity, so further ones go into the next.
-pub const TURN_ENDS: [&str; 8] = [
+/// file's identity, so further ones go into the next, unless no file that has them has ever loaded.
+pub const TURN_ENDS: [&str; 10] = [
     "<|eot_id|>",
     "<|eom_id|>",
     "<|im_end|>",
@@ -28,8 +29,11 @@ pub const TURN_ENDS: [&str; 8] = [
     "<|return|>",
     "<|call|>",
     "<end_of_turn>",
+    "<turn|>",
+    // Gemma 4 hands over to its tools with this.
+    "<|tool_response>",
 ];
-const MORE_TURN_ENDS: [&str; 10] = [
+const MORE_TURN_ENDS: [&str; 9] = [
     "</s>",
     "<|eot|>",
     "<|eom|>",
@@ -39,7 +43,6 @@ const MORE_TURN_ENDS: [&str; 10] = [
     "<|observation|>",
     "<|user|>",
     "[e~[",
-    "<turn|>",
 ];
 /// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
 const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];
@@ -191,8 +194,10 @@ impl Text {
     pub fn end_tokens(&self, listed: &[u32]) -> Vec<u32> {
         let Some((_, Vocabulary { spellings, .. })) = &self.tokenizer else { return listed.into() };
         let template = self.settings.chat_template.as_deref().unwrap_or_default();
-        let is_meant =
-            |name: &str| AMBIGUOUS_ENDS.iter().all(|&(end, sign)| end != name || template.contains(sign));
+        let is_meant = |name: &str| {
+            AMBIGUOUS_ENDS.iter().all(|&(end, sign)| end != name || template.contains(sign))
+                && !(name == atem::END && template.contains(atem::THOUGHTS))
+        };
         let written =
             TURN_ENDS.iter().chain(&MORE_TURN_ENDS).filter(|&name| template.contains(name) && is_meant(name));
         // An ordinary token may have the same spelling as a control token.

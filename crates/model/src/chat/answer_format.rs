@@ -1,7 +1,7 @@
 //! The markup of one answer. A grammar holds the model to it, and a reader takes it apart.
 
 use super::parameter::Parameters;
-use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, harmony};
+use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, atem, harmony};
 use crate::{Model, Tool};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -99,8 +99,9 @@ impl AnswerFormat {
     pub(crate) fn mentions(&self, spelling: &str) -> bool {
         let marks_thoughts = match self.thoughts {
             ThoughtFormat::None => false,
-            ThoughtFormat::Tags(tags) => self.may_think() && [tags.open(), tags.close()].contains(&spelling),
+            ThoughtFormat::Tags(tags) => self.may_think() && tags.controls().contains(&spelling),
             ThoughtFormat::Harmony => harmony::CONTROLS.contains(&spelling),
+            ThoughtFormat::Atem => atem::CONTROLS.contains(&spelling),
         };
         marks_thoughts || self.calls.as_ref().is_some_and(|calls| calls.mentions(spelling))
     }

@@ -14,8 +14,9 @@ pub(crate) struct CallFormat {
     pub middle: String,
     /// Whether an `"id"` may follow the arguments. Mistral's templates write one, and its models mostly do not.
     pub may_have_id: bool,
-    /// `None` if the arguments are a JSON object.
+    /// With neither of these two, the arguments are a JSON object.
     pub tags: Option<ArgumentTags>,
+    pub nesting: Option<Nesting>,
     /// `None` if a turn can hold only one call.
     pub between: Option<String>,
     pub close: String,
@@ -25,6 +26,26 @@ pub(crate) struct CallFormat {
     pub own_marker: Option<String>,
     /// Whether its own calls are Python's, such as `[f(a=1)]`, which need no marker.
     pub is_pythonic: bool,
+}
+
+/// A way other than JSON's to write values at any depth. Strings have no escapes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Nesting {
+    /// As JSON, but this mark stands around each string, and keys need none. Gemma 4 writes so.
+    Quoted(String),
+    /// Each member is `<KEY>VALUE</KEY>` and each item `<item>VALUE</item>`, with this mark before every tag. MiniMax-M3 writes so.
+    Elements(String),
+}
+
+impl Nesting {
+    pub const ITEM: &str = "item";
+    /// Gemma's template writes `null` as Python does.
+    pub const QUOTED_NULL: &str = "None";
+
+    pub fn mark(&self) -> &String {
+        let (Nesting::Quoted(mark) | Nesting::Elements(mark)) = self;
+        mark
+    }
 }
 
 /// Each argument is written as `open KEY (before_string | before_json) VALUE close`.
@@ -80,6 +101,7 @@ impl CallFormat {
             may_have_id: false,
             middle: "\", \"arguments\": ".into(),
             tags: None,
+            nesting: None,
             between: Some(format!("{close}\n{open}")),
             close: close.into(),
             support: Support::None,
@@ -91,6 +113,11 @@ impl CallFormat {
     /// The text with which the model announces a call, such as `<tool_call>`. `None` if a call is bare JSON: only
     /// an answer that starts with one of the [`bare_heads`](Self::bare_heads) is then a call.
     pub fn marker(&self) -> Option<&str> {
+        if let Some(Nesting::Elements(mark)) = &self.nesting
+            && self.open.starts_with(mark)
+        {
+            return self.open.split_inclusive('\n').next().map(str::trim_end);
+        }
         let before_json = self.open.split('{').next().unwrap_or_default();
         let first_tag = before_json.split_inclusive('>').next().filter(|tag| tag.starts_with('<'));
         let marker = first_tag.unwrap_or(before_json);
@@ -129,6 +156,7 @@ impl CallFormat {
             Some(tags) if self.middle.is_empty() => {
                 [&tags.open, &self.close].into_iter().chain(&self.between).map(String::as_str).collect()
             }
+            _ if self.middle.is_empty() && matches!(self.nesting, Some(Nesting::Quoted(_))) => vec!["{"],
             _ => vec![&self.middle],
         }
     }
@@ -165,6 +193,7 @@ impl CallFormat {
             .chain(&self.between)
             .chain(&self.own_marker)
             .chain(tags)
+            .chain(self.nesting.iter().map(Nesting::mark))
             .chain(self.tags.iter().flat_map(|it| it.wrapper.iter().flatten()))
             .any(|part| part.contains(text))
             || self.marker().is_none() && text == Self::PYTHON_TAG

@@ -58,6 +58,7 @@ pub(super) fn call_format() -> CallFormat {
         may_have_id: false,
         middle,
         tags: None,
+        nesting: None,
         between: None,
         close: String::new(),
         support,

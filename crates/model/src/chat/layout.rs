@@ -8,8 +8,8 @@ use super::call_format::Support;
 use super::message::CallShape;
 use super::prefix::{late_systems, without_late_systems};
 use super::{
-    CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, harmony, plainer, template_variables,
-    typescript,
+    CallFormat, Chat, ChatMessage, ChatTemplate, Nesting, ThoughtFormat, Tool, harmony, plainer,
+    template_variables, typescript,
 };
 use crate::InputError;
 use serde_json::{Map, Value};
@@ -132,6 +132,7 @@ impl Renderer<'_> {
                     if layout.system == System::AsGiven {
                         lost.extend(moved_forward(&text, &parts, stem, messages));
                     }
+                    lost.extend(behind_results(&text, &parts, stem, messages));
                     // A template that repeats a call's name must not be left with our number in it.
                     if !layout.has_preambles_apart && text.contains(PLACE) {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
@@ -201,6 +202,7 @@ impl Renderer<'_> {
         answers.for_each(|answer| self.thoughts.hide_mentions(&mut answer.content, &wedge));
         let mut variables = self.variables.clone();
         variables.extend(template_variables(&messages, tools, shape));
+        self.thoughts.translate(&mut variables);
         if self.template.source.contains(typescript::VARIABLE) {
             variables["tools"].sort_all_objects();
             variables
@@ -295,6 +297,20 @@ fn moved_forward(text: &str, parts: &[Part], stem: &str, messages: &[ChatMessage
     None
 }
 
+/// The words before a call that `text` has only after that call's result. Gemma 4's template then ends the turn, and opens no other.
+fn behind_results(text: &str, parts: &[Part], stem: &str, messages: &[ChatMessage]) -> Vec<Part> {
+    let (mut latest_result, mut seen, mut behind) = (None, BTreeSet::new(), Vec::new());
+    for number in marks_in(text, stem).filter(|&number| seen.insert(number)) {
+        let Some(&Part::Text(index)) = parts.get(number) else { continue };
+        if messages[index].role == "tool" {
+            latest_result = latest_result.max(Some(index));
+        } else if !messages[index].tool_calls.is_empty() && latest_result > Some(index) {
+            behind.push(Part::Text(index));
+        }
+    }
+    behind
+}
+
 /// The parts whose marks are not in `text`.
 fn unmarked(text: &str, parts: &[Part], stem: &str) -> Vec<Part> {
     let shown = BTreeSet::from_iter(marks_in(text, stem));
@@ -315,13 +331,17 @@ fn leaves_out(part: Part, messages: &[ChatMessage]) -> InputError {
 fn write_in(text: &str, mut preambles: BTreeMap<usize, String>, calls: &CallFormat) -> String {
     let mut pieces = text.split(PLACE);
     let mut written = pieces.next().unwrap_or_default().to_owned();
+    let mut latest = None;
     for piece in pieces {
         let (number, rest) = piece.split_at_checked(MARK_DIGITS).unwrap_or_default();
         let Some(preamble) = number.parse().ok().and_then(|index| preambles.remove(&index)) else {
-            written.extend([PLACE, piece]);
+            // Gemma 4's template names the call again in its result, and cannot show the words as a turn of their own.
+            let is_repeat = latest == Some(number) && matches!(calls.nesting, Some(Nesting::Quoted(_)));
+            written.extend(if is_repeat { ["", rest] } else { [PLACE, piece] });
             continue;
         };
         if let Some(before) = written.strip_suffix(&calls.open) {
+            latest = Some(number);
             let gap = if calls.marker().is_none() { "\n" } else { "" };
             written.insert_str(before.len(), &(preamble + gap));
         }

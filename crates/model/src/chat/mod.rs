@@ -1,6 +1,7 @@
 //! From a conversation to a prompt, and from an answer to the thoughts, the text and the tool calls in it.
 
 mod answer_format;
+pub(crate) mod atem;
 mod call_format;
 mod effort;
 pub(crate) mod harmony;
@@ -29,7 +30,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 pub use answer_format::AnswerFormat;
-pub(crate) use call_format::{ArgumentTags, CallFormat};
+pub(crate) use call_format::{ArgumentTags, CallFormat, Nesting};
 pub(crate) use jinja::Jinja;
 pub(crate) use json::{Json, take_written};
 pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
@@ -254,8 +255,12 @@ impl Chat {
         let has_tools = !self.tools.is_empty()
             || !self.loaded_tools.is_empty()
             || self.messages.iter().any(|it| !it.tool_calls.is_empty());
-        (has_tools && thoughts != ThoughtFormat::Harmony)
-            .then(|| probe::call_format(template).unwrap_or_else(|| probe::taught_format(template)))
+        match thoughts {
+            _ if !has_tools => None,
+            ThoughtFormat::Harmony => None,
+            ThoughtFormat::Atem => Some(atem::call_format()),
+            _ => Some(probe::call_format(template).unwrap_or_else(|| probe::taught_format(template))),
+        }
     }
 }
 

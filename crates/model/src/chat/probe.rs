@@ -3,7 +3,7 @@
 //! Every family has its own way, and its chat template is the only record of it that ships with a checkpoint. So we
 //! have the template write out made-up calls, and read off what it puts around their names and arguments.
 
-use super::call_format::{ArgumentTags, Support};
+use super::call_format::{ArgumentTags, Nesting, Support};
 use super::message::CallShape;
 use super::{
     CallFormat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, ToolCall, number_calls, template_variables,
@@ -16,6 +16,7 @@ const DESCRIPTION: &str = "zq_description";
 const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
 const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
 const LIST: &str = r#"{"zq_key":["zq_value"]}"#;
+const NESTED: &str = r#"{"zq_key":[{"zq_count":7315}]}"#;
 const WORDS: &str = r#"{"zq_null":null,"zq_true":true,"zq_false":false}"#;
 /// A string that XML would have to escape.
 const MARKUP: &str = "zq_<&\nzq_";
@@ -23,14 +24,16 @@ const ANSWER: &str = "Zq_Z";
 /// Real templates write a few kilobytes for them. What is read off is searched for at each token of an answer.
 const LONGEST_TEXT: usize = 64 << 10;
 
-/// `None` unless the template writes a call as a name, and then JSON or a pair of tags for each argument.
+/// `None` unless the template writes a call as a name, and then JSON, a pair of tags for each argument, or a [`Nesting`].
 pub(super) fn call_format(template: &ChatTemplate) -> Option<CallFormat> {
     let ends_name =
         |text: &&str| text.starts_with(|letter: char| !letter.is_alphanumeric() && !"_-.:/".contains(letter));
     let has_name_ends = |format: &CallFormat| format.name_ends().iter().all(ends_name);
     probes(template).find_map(|probe| {
         let with_json = probe.format(ARGUMENTS, split_at_arguments).filter(has_name_ends);
-        with_json.or_else(|| probe.format_with_tags().filter(has_name_ends))
+        with_json
+            .or_else(|| probe.format_with_tags().filter(has_name_ends))
+            .or_else(|| probe.format_with_nesting().filter(has_name_ends))
     })
 }
 
@@ -98,6 +101,7 @@ impl Probe<'_> {
             middle: without_id(after_number.unwrap_or(middle)).into(),
             may_have_id: without_id(close) != close,
             tags: None,
+            nesting: None,
             between: between.map(|it| without_id(it).into()),
             close: without_id(close).into(),
             support: support(self.shape),
@@ -144,6 +148,24 @@ impl Probe<'_> {
             }),
             ..format
         })
+    }
+
+    /// Reads the mark off a call with one string, and makes sure that a list of objects is written as we then expect.
+    fn format_with_nesting(&self) -> Option<CallFormat> {
+        let called = self.render("", &[ARGUMENTS])?;
+        let (before, after) = called.split_once("zq_value")?;
+        let (nesting, flat, nested) = if let Some((mark, _)) = after.split_once("</zq_key>") {
+            let element = |name: &str, value: &str| format!("{mark}<{name}>{value}{mark}</{name}>");
+            let item = element(Nesting::ITEM, &element("zq_count", "7315"));
+            (Nesting::Elements(mark.into()), element("zq_key", "zq_value"), element("zq_key", &item))
+        } else {
+            let (_, mark) = before.rsplit_once("{zq_key:").filter(|(_, mark)| mark.starts_with('<'))?;
+            let flat = format!("{{zq_key:{mark}zq_value{mark}}}");
+            (Nesting::Quoted(mark.into()), flat, "{zq_key:[{zq_count:7315}]}".into())
+        };
+        let is_usable = !nesting.mark().trim().is_empty() && self.render("", &[NESTED])?.contains(&nested);
+        let format = self.format(ARGUMENTS, |text| text.split_once(&flat)).filter(|_| is_usable)?;
+        Some(CallFormat { nesting: Some(nesting), ..format })
     }
 
     /// What the template puts around a string with markup in it, within these tags.

@@ -1,7 +1,8 @@
 //! How a model sets its thoughts apart from its answer.
 
-use super::{ChatMessage, ChatTemplate, harmony};
+use super::{ChatMessage, ChatTemplate, atem, harmony};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ThoughtFormat {
@@ -12,6 +13,8 @@ pub(crate) enum ThoughtFormat {
     Tags(ThoughtTags),
     /// In a channel of their own: see [`harmony`].
     Harmony,
+    /// In messages to itself: see [`atem`].
+    Atem,
 }
 
 /// A model thinks between such a pair of tags if its template knows the closing one.
@@ -20,13 +23,21 @@ pub(crate) enum ThoughtTags {
     Angled,
     /// Mistral's.
     Square,
+    /// Gemma 4's.
+    Channel,
+    /// MiniMax-M3's.
+    Prefixed,
 }
 
 impl ThoughtTags {
+    const ALL: [ThoughtTags; 4] = [Self::Angled, Self::Square, Self::Channel, Self::Prefixed];
+
     pub fn open(self) -> &'static str {
         match self {
             ThoughtTags::Angled => "<think>",
             ThoughtTags::Square => "[THINK]",
+            ThoughtTags::Channel => "<|channel>thought\n",
+            ThoughtTags::Prefixed => "<mm:think>",
         }
     }
 
@@ -34,20 +45,30 @@ impl ThoughtTags {
         match self {
             ThoughtTags::Angled => "</think>",
             ThoughtTags::Square => "[/THINK]",
+            ThoughtTags::Channel => "<channel|>",
+            ThoughtTags::Prefixed => "</mm:think>",
         }
+    }
+
+    /// The spellings of the two tokens in them.
+    pub fn controls(self) -> [&'static str; 2] {
+        [self.open().trim_end_matches("thought\n"), self.close()]
+    }
+
+    /// What a model may write where thoughts could begin, to say that it has none.
+    pub fn waiver(self) -> Option<&'static str> {
+        (self == ThoughtTags::Prefixed).then(|| self.close())
     }
 
     /// The ways in which thoughts begin. GLM's have a line of their own.
     pub fn openings(self) -> [String; 2] {
-        [self.open().into(), format!("\n{}", self.open())]
+        ["", "\n"].map(|before| [before, self.open().trim_end()].concat())
     }
 }
 
 /// Whether some model's thoughts begin or end with `spelling`.
 pub(super) fn is_tag(spelling: &str) -> bool {
-    [ThoughtTags::Angled, ThoughtTags::Square]
-        .iter()
-        .any(|tags| [tags.open(), tags.close()].contains(&spelling))
+    ThoughtTags::ALL.iter().any(|tags| tags.controls().contains(&spelling))
 }
 
 /// Where in the assistant's turn a prompt ends.
@@ -74,17 +95,43 @@ impl ThoughtFormat {
         if template.source.contains(harmony::THOUGHTS) {
             return ThoughtFormat::Harmony;
         }
-        let tags = [ThoughtTags::Angled, ThoughtTags::Square]
-            .into_iter()
-            .find(|tags| template.source.contains(tags.close()));
+        if template.source.contains(atem::THOUGHTS) {
+            return ThoughtFormat::Atem;
+        }
+        let tags = ThoughtTags::ALL.into_iter().find(|tags| template.source.contains(tags.close()));
         tags.map_or(ThoughtFormat::None, ThoughtFormat::Tags)
+    }
+
+    /// Whether a turn is a series of messages, each with a header.
+    pub fn has_messages(self) -> bool {
+        matches!(self, ThoughtFormat::Harmony | ThoughtFormat::Atem)
+    }
+
+    /// Adds to a template's `variables` what its family calls them, unless the caller has.
+    pub fn translate(self, variables: &mut Map<String, Value>) {
+        let (name, value) = match self {
+            ThoughtFormat::Tags(ThoughtTags::Prefixed) => {
+                let is_wanted = variables.get("enable_thinking").and_then(Value::as_bool);
+                ("thinking_mode", is_wanted.map(|it| if it { "enabled" } else { "disabled" }.into()))
+            }
+            ThoughtFormat::Atem => {
+                atem::keep_turns_open(&mut variables["messages"]);
+                ("reasoning_strength", variables.get("reasoning_effort").cloned())
+            }
+            _ => return,
+        };
+        if let Some(value) = value {
+            variables.entry(name).or_insert(value);
+        }
     }
 
     /// Where `prompt` ends, which is a template's text up to the assistant's turn.
     pub fn start_after(self, prompt: &str) -> Start {
         match self {
             ThoughtFormat::None => Start::InAnswer,
-            ThoughtFormat::Tags(tags) if prompt.trim_end().ends_with(tags.open()) => Start::InThoughts,
+            ThoughtFormat::Tags(tags) if prompt.trim_end().ends_with(tags.open().trim_end()) => {
+                Start::InThoughts
+            }
             ThoughtFormat::Tags(tags) if prompt.trim_end().ends_with(tags.close()) => Start::AfterThoughts,
             _ => Start::BeforeThoughts,
         }
@@ -96,6 +143,7 @@ impl ThoughtFormat {
             ThoughtFormat::None => ("", "", ""),
             ThoughtFormat::Tags(tags) => (tags.open(), tags.close(), "\n\n"),
             ThoughtFormat::Harmony => (harmony::THOUGHTS, harmony::NEXT_MESSAGE, harmony::ANSWERS[0]),
+            ThoughtFormat::Atem => (atem::THOUGHTS, atem::NEXT_MESSAGE, atem::ANSWERS[0]),
         };
         let (thoughts, content) = self.split(begun);
         let mut start = self.start_after(prompt);
@@ -106,7 +154,7 @@ impl ThoughtFormat {
         let Some(content) = content else { return start };
         if start == Start::InThoughts {
             prompt.extend([close, answer]);
-        } else if self == ThoughtFormat::Harmony {
+        } else if self.has_messages() {
             *prompt += answer;
         }
         *prompt += content;

@@ -1,6 +1,6 @@
 //! What all writers of rules need: literals, and a way to refuse.
 
-use crate::chat::ArgumentTags;
+use crate::chat::{ArgumentTags, Nesting};
 use crate::controls::Controls;
 use serde_json::{Value, json};
 
@@ -45,6 +45,13 @@ impl Markup<'_> {
 
     pub fn any_of(self, texts: &[impl AsRef<str>]) -> String {
         any_of(&Vec::from_iter(texts.iter().map(|text| self.0.flagged(text.as_ref()))))
+    }
+
+    pub fn nesting(self, nesting: &Nesting) -> Nesting {
+        match nesting {
+            Nesting::Quoted(mark) => Nesting::Quoted(self.0.flagged(mark)),
+            Nesting::Elements(mark) => Nesting::Elements(self.0.flagged(mark)),
+        }
     }
 
     pub fn tags(self, tags: &ArgumentTags) -> ArgumentTags {

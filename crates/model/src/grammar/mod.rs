@@ -11,6 +11,7 @@ mod formats;
 mod lark;
 mod listed;
 mod matchers;
+mod nested;
 mod numbers;
 mod objects;
 mod overrule;
@@ -34,8 +35,8 @@ pub(crate) use self::overrule::number_start;
 pub use self::overrule::{Amendment, ForbiddenNumber};
 use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
 use self::turn::Ending;
-use crate::chat::ArgumentTags;
 use crate::chat::parameter::Parameters;
+use crate::chat::{ArgumentTags, Nesting};
 use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
@@ -159,7 +160,7 @@ impl Compilation<'_> {
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => Some(
-                self.rules("json", schema.clone(), true, None)
+                self.rules("json", schema.clone(), true, None, None)
                     .map_err(|problem| error("response_format", problem))?,
             ),
         };
@@ -177,17 +178,19 @@ impl Compilation<'_> {
             .as_ref()
             .and_then(|calls| calls.tags.as_ref())
             .map(|tags| Markup(markers).tags(tags));
+        let nesting =
+            format.calls.as_ref().and_then(|calls| Some(Markup(markers).nesting(calls.nesting.as_ref()?)));
         for (index, tool) in tools.iter().enumerate() {
             let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
             lark += &self
-                .rules(&name, schema, tool.strict, tags.as_ref())
+                .rules(&name, schema, tool.strict, tags.as_ref(), nesting.as_ref())
                 .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
         }
         // Several schemas may define the same terminal.
         Ok(lark.split_inclusive('\n').collect::<IndexSet<_>>().into_iter().collect())
     }
 
-    /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags`. Unless `is_strict`, keywords that cannot be
+    /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags` or `nesting`. Unless `is_strict`, keywords that cannot be
     /// enforced are skipped. Where the rules would be too large they allow more, and never less.
     fn rules(
         &self,
@@ -195,6 +198,7 @@ impl Compilation<'_> {
         mut schema: Value,
         is_strict: bool,
         tags: Option<&ArgumentTags>,
+        nesting: Option<&Nesting>,
     ) -> Result<String, String> {
         let refusal = |problem: String| format!("the schema cannot be enforced: {problem}");
         let is_exact = schema_limits::check_written(&mut schema);
@@ -211,9 +215,11 @@ impl Compilation<'_> {
         // `None` if no value follows the schema.
         let define = |schema: &Value, levels| {
             let mut writer = Writer::new(schema, name, is_strict, levels);
-            let body = match tags {
-                Some(tags) => tagged::arguments(&mut writer, tags),
-                None => writer.value(vec![schema]),
+            writer.nesting = nesting;
+            let body = match (tags, nesting) {
+                (Some(tags), _) => tagged::arguments(&mut writer, tags),
+                (_, Some(nesting)) => nested::arguments(&mut writer, nesting),
+                _ => writer.value(vec![schema]),
             };
             let Some(body) = body.map_err(|_| "it is too large")? else { return Ok(None) };
             let rules = format!("{name}: {body}\n{}", writer.rules);

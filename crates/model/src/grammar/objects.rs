@@ -5,10 +5,11 @@
 
 use super::any_order::Members;
 use super::lark::{library_json, literal};
+use super::nested;
 use super::numbers::Numbers;
 use super::strings::Spelling;
 use super::terminal::Terminal;
-use crate::chat::PYTHON_WORDS;
+use crate::chat::{Nesting, PYTHON_WORDS};
 use crate::schema::{Bounds, Choice, Schema, TooLarge};
 use indexmap::{IndexMap, IndexSet};
 use serde_json::Value;
@@ -35,6 +36,8 @@ pub struct Writer<'a> {
     pub rules: String,
     /// Of the strings in lists and objects. With Python's, its words are allowed there too.
     pub spelling: Spelling,
+    /// `None` for JSON.
+    pub nesting: Option<&'a Nesting>,
     /// What the name of each rule begins with.
     stem: &'a str,
     is_strict: bool,
@@ -111,6 +114,7 @@ impl<'a> Writer<'a> {
             schema: Schema::new(root),
             rules,
             spelling: Spelling::Json,
+            nesting: None,
             stem,
             is_strict,
             levels,
@@ -134,6 +138,10 @@ impl<'a> Writer<'a> {
         self.levels = levels.saturating_sub(1);
         let mut ways = Vec::new();
         for choice in self.schema.choices(&schemas)? {
+            if let Some(nesting) = self.nesting {
+                ways.extend(nested::values(self, nesting, &choice)?);
+                continue;
+            }
             if let Some(strings) = self.spelling.strings(&choice) {
                 ways.push(self.terminal(&strings)?);
             }
@@ -165,12 +173,16 @@ impl<'a> Writer<'a> {
                 forms.words.push(word);
             }
         }
-        if has("object") {
+        if let Some(nesting) = self.nesting.filter(|_| has("object")) {
+            forms.rules.extend(nested::object(self, nesting, choice)?);
+        } else if has("object") {
             let members = self.members(choice, choice.keys(), &InBraces(self.spelling))?;
             forms.rules.extend(members.map(|members| format!("OBJECT_START {members} OBJECT_END")));
         }
         if has("array") {
-            forms.rules.extend(self.items(choice)?.map(|items| format!("ARRAY_START {items} ARRAY_END")));
+            let is_bare = matches!(self.nesting, Some(Nesting::Elements(_)));
+            let whole = |items| if is_bare { items } else { format!("ARRAY_START {items} ARRAY_END") };
+            forms.rules.extend(self.items(choice)?.map(whole));
         }
         Ok(forms)
     }
@@ -236,14 +248,19 @@ impl<'a> Writer<'a> {
         let rest = choice.tuple_length().max(1) as u64;
         let mut items = Vec::new();
         for place in (0..=rest).take_while(|&place| most.is_none_or(|most| place < most)) {
-            items.push(match self.value(choice.of_item(place as usize))? {
+            let value = self.value(choice.of_item(place as usize))?;
+            let (item, comma) = match self.nesting {
+                Some(Nesting::Elements(mark)) => (value.map(|value| nested::item(mark, &value)), ""),
+                _ => (value, "COMMA"),
+            };
+            items.push(match item {
                 None if place < fewest => return Ok(None),
                 None => break,
                 Some(item) if place == 0 => item,
-                Some(item) if place < rest => format!("COMMA {item}"),
+                Some(item) if place < rest => format!("{comma} {item}"),
                 Some(item) => {
                     let most = most.map(|most| (most - rest).to_string()).unwrap_or_default();
-                    format!("(COMMA {item}){{{},{most}}}", fewest.saturating_sub(rest).max(1))
+                    format!("({comma} {item}){{{},{most}}}", fewest.saturating_sub(rest).max(1))
                 }
             });
         }

@@ -12,6 +12,9 @@ use serde_json::Value;
 /// A key that the schema does not name. It has no part of a tag.
 const ANY_KEY: &str = r#"[^<>"\x00-\x1F]+"#;
 
+/// It matches only the empty text. The library cannot compile a rule that changes its parameter and has nothing else.
+pub const NO_SEPARATOR: &str = r"/[^\s\S]/?";
+
 /// Lark for all arguments of one tool.
 pub fn arguments(writer: &mut Writer<'_>, tags: &ArgumentTags) -> Lark {
     if tags.has_python_lists {
@@ -33,8 +36,7 @@ struct InTags<'t> {
 }
 
 impl Notation for InTags<'_> {
-    /// It matches only the empty text. The library cannot compile a rule that changes its parameter and has nothing else.
-    const SEPARATOR: &'static str = r"/[^\s\S]/?";
+    const SEPARATOR: &'static str = NO_SEPARATOR;
 
     fn spelling(&self) -> Spelling {
         Spelling::Bare
@@ -160,6 +162,6 @@ impl InTags<'_> {
     }
 }
 
-fn containing(text: &str) -> Terminal {
+pub fn containing(text: &str) -> Terminal {
     Terminal::any_text().then(Terminal::exactly(text)).then(Terminal::any_text())
 }

@@ -1,7 +1,7 @@
 //! The rules for a whole turn: its thoughts, which nothing binds, and then an answer or calls.
 
 use super::lark::{GrammarError, Markup, any_of, error};
-use crate::chat::{CallFormat, Start, ThoughtFormat, harmony};
+use crate::chat::{CallFormat, Start, ThoughtFormat, atem, harmony};
 use crate::{AnswerFormat, Chat};
 
 pub const TEXT: &str = "TEXT: /(?s:.*)/\n";
@@ -26,6 +26,9 @@ pub fn rules(
     if format.thoughts == ThoughtFormat::Harmony {
         return Ok(harmony_rules(chat, format, ending, markup) + TEXT);
     }
+    if format.thoughts == ThoughtFormat::Atem {
+        return Ok(atem_rules(chat, format, ending, markup) + TEXT);
+    }
     let start = match (format.thoughts, format.start) {
         (ThoughtFormat::Tags(tags), Start::BeforeThoughts | Start::InThoughts) => {
             let start = match format.start {
@@ -35,6 +38,14 @@ pub fn rules(
                     "start: opening thinking | body\nopening[lazy]: {}\n",
                     markup.any_of(&tags.openings())
                 ),
+            };
+            let start = match tags.waiver().filter(|_| format.start == Start::BeforeThoughts) {
+                Some(waiver) => format!(
+                    "{}waiver[lazy]: {}\n",
+                    start.replacen("| body", "| waiver? body", 1),
+                    markup.literal(waiver)
+                ),
+                None => start,
             };
             // Models sometimes leave out the closing tag.
             let unclosed = match format.openings_in_thoughts() {
@@ -182,5 +193,35 @@ fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Ma
          answer: {answer}\nmessage[lazy]: WORDS {next}\n\
          WORDS: TEXT & ~(TEXT {} TEXT)\n",
         markup.any_of(&harmony::CONTROLS)
+    )
+}
+
+/// Any number of messages to itself and to the user, and then calls or none. A JSON answer comes last too.
+fn atem_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Markup<'_>) -> String {
+    let (next, to_user) = (markup.literal(atem::NEXT_MESSAGE), markup.any_of(&atem::ANSWERS));
+    let answer = if ending.is_json { "BLANK? json" } else { "aside" };
+    let (mut turns, mut calls) = (vec![format!("{} aside", markup.literal(atem::THOUGHTS))], String::new());
+    if !chat.must_call() {
+        turns.push(format!("{to_user} answer"));
+    }
+    if let Some(CallFormat { open, middle, close, .. }) = &format.calls {
+        let header = |_, name: &str| {
+            markup.literal(&[atem::RECIPIENT, name, harmony::MESSAGE, open, name, middle].concat())
+        };
+        calls = format!("call: ({}) {}\n", each_tool(ending, header), markup.literal(close));
+        turns.push(if ending.may_repeat { format!("call ({next} call)*") } else { "call".into() });
+    }
+    let start = match format.start {
+        Start::BeforeThoughts => "turn".into(),
+        Start::InThoughts => "aside".into(),
+        _ if chat.must_call() => format!("{next} turn"),
+        _ => "answer".into(),
+    };
+    let or_last = if format.has_free_text { " | WORDS" } else { "" };
+    format!(
+        "start: {start}\nturn: {}\n{calls}answer: {answer}\naside: message turn{or_last}\n\
+         message[lazy]: WORDS {next}\nWORDS: TEXT & ~(TEXT {} TEXT)\n",
+        turns.join(" | "),
+        markup.any_of(&atem::CONTROLS)
     )
 }

@@ -1,10 +1,12 @@
 //! Reads tool calls in a [`CallFormat`], and gives their arguments as JSON however they were written.
 
 use super::arguments::Arguments;
+use super::elements::ElementReader;
 use super::json::JsonScanner;
+use super::quoted::QuotedReader;
 use super::{Parts, Unread};
 use crate::chat::parameter::ValueKind;
-use crate::chat::{AnswerFormat, ArgumentTags, CallFormat, CallPiece};
+use crate::chat::{AnswerFormat, ArgumentTags, CallFormat, CallPiece, Nesting};
 use serde_json::json;
 
 #[derive(Clone, Debug, Default)]
@@ -21,6 +23,8 @@ enum State {
     Opening,
     Name,
     Object(JsonScanner),
+    Quoted(QuotedReader),
+    Elements(ElementReader),
     /// The rest are for arguments in tags.
     BeforeKey,
     Key,
@@ -48,6 +52,11 @@ impl CallReader {
         CallReader { state: State::Object(JsonScanner::default()), ..CallReader::default() }
     }
 
+    /// Whether the latest call's arguments are whole.
+    pub fn is_after_call(&self) -> bool {
+        matches!(self.state, State::AfterCall)
+    }
+
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
         let calls: &CallFormat = format.calls.as_ref()?;
@@ -61,11 +70,20 @@ impl CallReader {
                     self.tool.truncate(colon);
                 }
                 parts.calls.push(CallPiece::Begin(self.tool.clone()));
-                Some(if calls.tags.is_some() {
-                    State::BeforeKey
-                } else {
-                    State::Object(JsonScanner::default())
+                Some(match calls.nesting {
+                    Some(Nesting::Quoted(_)) => State::Quoted(QuotedReader::default()),
+                    Some(Nesting::Elements(_)) => State::Elements(ElementReader::default()),
+                    None if calls.tags.is_some() => State::BeforeKey,
+                    None => State::Object(JsonScanner::default()),
                 })
+            }
+            State::Quoted(reader) => {
+                reader.read(calls.nesting.as_ref()?.mark(), unread, &mut arguments).map(|()| State::AfterCall)
+            }
+            State::Elements(reader) => {
+                arguments =
+                    reader.read(calls.nesting.as_ref()?.mark(), format.parameters(&self.tool), unread)?;
+                Some(State::AfterCall)
             }
             State::Object(scanner) => {
                 unread.move_json(|more| scanner.end_of_value(more), &mut arguments).map(|()| State::AfterCall)

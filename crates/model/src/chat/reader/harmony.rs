@@ -1,9 +1,10 @@
-//! Reads an answer in [`harmony`](crate::chat::harmony).
+//! Reads an answer in [`harmony`](crate::chat::harmony) or in [`atem`], which are both a series of messages.
 
+use super::calls::CallReader;
 use super::json::JsonScanner;
 use super::{Parts, Unread};
 use crate::chat::harmony::{CHANNEL, CONTROLS, END, MESSAGE, RECIPIENT};
-use crate::chat::{AnswerFormat, CallPiece, Start};
+use crate::chat::{AnswerFormat, CallPiece, Start, ThoughtFormat, atem};
 
 #[derive(Clone, Debug)]
 pub struct HarmonyReader {
@@ -22,7 +23,9 @@ enum State {
     /// An answer whose strings may spell out anything.
     Json,
     Arguments(JsonScanner),
-    /// Nothing follows a call.
+    /// One of ATEM's, which another may follow.
+    Call(Box<CallReader>),
+    /// Nothing follows one of harmony's.
     Ended,
 }
 
@@ -48,14 +51,19 @@ impl HarmonyReader {
     }
 
     pub fn is_in_call(&self) -> bool {
-        matches!(self.state, State::Arguments(_))
+        matches!(&self.state, State::Arguments(_))
+            || matches!(&self.state, State::Call(call) if !call.is_after_call())
     }
 
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
+        let is_atem = format.thoughts == ThoughtFormat::Atem;
+        let (end, controls) = if is_atem { (atem::END, &atem::CONTROLS[..]) } else { (END, &CONTROLS[..]) };
         self.state = match &mut self.state {
-            State::BetweenMessages if unread.skip(&[END]).is_some() => State::BetweenMessages,
-            State::BetweenMessages if unread.is_at(&[&CONTROLS[..], &[" to="]].concat())? => State::Header,
+            State::BetweenMessages if unread.skip(&[end]).is_some() => State::BetweenMessages,
+            State::BetweenMessages if unread.is_at(&[controls, &[atem::RECIPIENT]].concat())? => {
+                State::Header
+            }
             // With no grammar, nothing makes a model write a header.
             State::BetweenMessages => State::of_answer(format),
             State::Header => {
@@ -64,19 +72,23 @@ impl HarmonyReader {
                 self.open_message(&header, format, parts)
             }
             State::Thoughts => {
-                unread.move_until(&CONTROLS, &mut parts.thoughts).map(|()| State::BetweenMessages)?
+                unread.move_until(controls, &mut parts.thoughts).map(|()| State::BetweenMessages)?
             }
             State::Json => {
                 parts.text += &unread.take_all();
                 return None;
             }
-            State::Text => unread.move_until(&CONTROLS, &mut parts.text).map(|()| State::BetweenMessages)?,
+            State::Text => unread.move_until(controls, &mut parts.text).map(|()| State::BetweenMessages)?,
             State::Arguments(scanner) => {
                 let mut arguments = String::new();
                 let end = unread.move_json(|more| scanner.end_of_value(more), &mut arguments);
                 parts.add_arguments(arguments);
                 end.map(|()| State::Ended)?
             }
+            State::Call(call) if call.is_after_call() => {
+                unread.take_whole(&[end]).map(|_| State::BetweenMessages)?
+            }
+            State::Call(call) => return call.step(format, unread, parts),
             State::Ended => return None,
         };
         Some(())
@@ -92,13 +104,19 @@ impl HarmonyReader {
     }
 
     fn open_message(&mut self, header: &str, format: &AnswerFormat, parts: &mut Parts) -> State {
-        if let Some((_, recipient)) = header.split_once(RECIPIENT).filter(|_| format.may_call) {
+        let is_atem = format.thoughts == ThoughtFormat::Atem;
+        let recipient =
+            header.split_once(atem::RECIPIENT).map(|(_, it)| it).filter(|&it| !(is_atem && it == "user"));
+        if is_atem && format.tool_names().any(|name| recipient == Some(name) && name != "self") {
+            return State::Call(Box::default());
+        }
+        if let Some((_, recipient)) = header.split_once(RECIPIENT).filter(|_| format.may_call && !is_atem) {
             parts.calls.push(CallPiece::Begin(recipient.split([' ', '<']).next().unwrap_or_default().into()));
             return State::Arguments(JsonScanner::default());
         }
         let channel = header.split_once(CHANNEL).map_or("", |(_, channel)| channel);
         // A message to a tool that nobody offered is not meant for the user either.
-        let (state, has_earlier, words) = match channel.starts_with("analysis") || header.contains(" to=") {
+        let (state, has_earlier, words) = match channel.starts_with("analysis") || recipient.is_some() {
             true => (State::Thoughts, &mut self.has_thoughts, &mut parts.thoughts),
             false => (State::of_answer(format), &mut self.has_text, &mut parts.text),
         };

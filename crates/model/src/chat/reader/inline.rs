@@ -42,9 +42,14 @@ impl InlineReader {
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
         *self = match (&mut *self, format.thoughts) {
             (Self::BeforeThoughts, ThoughtFormat::Tags(tags)) => {
-                let openings = tags.openings();
-                unread.is_at(&openings)?;
-                unread.skip(&openings).map_or(Self::BeforeText, |_| Self::OpeningThoughts)
+                let (openings, waiver) = (tags.openings(), tags.waiver());
+                if !unread.is_at(&openings)? {
+                    waiver.map_or(Some(false), |it| unread.is_at(&[it]))?;
+                    unread.skip(waiver.as_slice());
+                    Self::BeforeText
+                } else {
+                    unread.skip(&openings).map(|_| Self::OpeningThoughts)?
+                }
             }
             (Self::OpeningThoughts, _) => unread.skip_line_breaks().map(|()| Self::Thoughts)?,
             (Self::Thoughts, ThoughtFormat::Tags(tags)) => {

@@ -5,12 +5,14 @@
 
 mod arguments;
 mod calls;
+mod elements;
 mod harmony;
 mod inline;
 mod json;
 mod parts;
 mod pythonic;
 mod quotations;
+mod quoted;
 mod unbound;
 mod unread;
 
@@ -50,7 +52,7 @@ impl AnswerReader {
     /// For an answer that has not begun.
     pub fn new(format: AnswerFormat) -> AnswerReader {
         let markup = match format.thoughts {
-            ThoughtFormat::Harmony => Markup::Harmony(HarmonyReader::new(&format)),
+            ThoughtFormat::Harmony | ThoughtFormat::Atem => Markup::Harmony(HarmonyReader::new(&format)),
             _ => Markup::Inline(InlineReader::new(&format)),
         };
         AnswerReader {

@@ -4,6 +4,7 @@ mod arguments;
 mod call_formats;
 mod drafts;
 mod key_order;
+mod newer_markup;
 mod overruled;
 mod quotations;
 mod spellings;
@@ -101,11 +102,16 @@ type Read = (String, String, Vec<(String, Value)>);
 
 impl Family {
     fn new(template: &str) -> Family {
+        Family::with_controls(template, CONTROLS)
+    }
+
+    /// The first of the `controls` ends a turn.
+    fn with_controls(template: &str, controls: [&str; CONTROLS.len()]) -> Family {
         let folder = tempfile::tempdir().unwrap();
         export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), folder.path()).unwrap();
-        let names = (0..FIRST_CONTROL).map(|byte| format!("<0x{byte:02X}>")).chain(CONTROLS.map(Into::into));
+        let names = (0..FIRST_CONTROL).map(|byte| format!("<0x{byte:02X}>")).chain(controls.map(Into::into));
         let vocabulary: Value = names.zip(0..256).collect();
-        let added = CONTROLS.map(|text| {
+        let added = controls.map(|text| {
             json!({
                 "id": vocabulary[text], "content": text, "special": true,
                 "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,

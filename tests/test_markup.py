@@ -1,0 +1,106 @@
+"""Gemma 4, MiniMax-M3 and Muse Glimmer think and call a tool in their own markup, through every API.
+
+The model follows a script, as in `actor.py`. The templates keep only the markup. To try published ones as well, put them into
+a folder under names that begin as ours do, and name it in CHAT_TEMPLATES.
+"""
+
+import json
+import os
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+import pytest
+from actor import replace
+from harness import Swarm, reference, request, run
+
+FOLDERS = [Path(__file__).parent.parent / "crates/model/tests/fixtures/templates", *filter(None, [os.environ.get("CHAT_TEMPLATES")])]
+MARK, QUOTE = "]<]minimax[>[", '<|"|>'
+# A second token for that byte, which no prompt has.
+LINE_BREAK = "<0x0a>"
+# Each family's thoughts, its call, and the token with which it then ends its turn.
+SCRIPTS = {
+    "gemma4": (["<|channel>", "thought\n", "Hm.\n", "<channel|>"],
+               ["<|tool_call>", "call:weather{city:", QUOTE, "Oslo", QUOTE, ",days:[2]}", "<tool_call|>"], "<|tool_response>"),
+    "minimax_m3": (["<mm:think>", "Hm.", "</mm:think>"],
+                   [MARK, "<tool_call>", LINE_BREAK, MARK, '<invoke name="weather">', MARK, "<city>Oslo", MARK, "</city>", MARK, "<days>", MARK,
+                    "<item>2", MARK, "</item>", MARK, "</days>", MARK, "</invoke>\n", MARK, "</tool_call>"], "<|eos|>"),
+    "muse_glimmer": ([" to=self", "<|message|>", "Hm.", "<|eom|>", "<|start|>", "assistant"],
+                     [" to=weather", "<|message|>", '<atem:function_calls>\n<atem:invoke name="weather">\n',
+                      '<atem:parameter name="city">Oslo</atem:parameter>\n<atem:parameter name="days">[2]</atem:parameter>\n',
+                      "</atem:invoke>\n</atem:function_calls>"], "<|eos|>"),
+}
+CONTROLS = """<|eos|> <|turn> <turn|> <|channel> <channel|> <|tool_call> <tool_call|> <|tool_response> <tool_response|> <|"|> [e~[ ]<]minimax[>[
+    <tool_call> </tool_call> <mm:think> </mm:think> <|start|> <|message|> <|eom|> <|eot|>""".split()
+TEMPLATES = {f"{path.parent.name}/{path.stem}": (name, path) for name in SCRIPTS for folder in FOLDERS for path in sorted(Path(folder).glob(f"{name}*"))}
+
+QUESTION = [{"role": "user", "content": "Rain in Oslo?"}]
+ARGUMENTS = {"city": "Oslo", "days": [2]}
+DAYS = {"type": "array", "items": {"type": "integer"}, "minItems": 1, "maxItems": 1}
+PARAMETERS = {"type": "object", "properties": {"city": {"type": "string", "enum": ["Oslo"]}, "days": DAYS}, "required": ["city", "days"]}
+FUNCTION = {"name": "weather", "description": "Looks it up", "parameters": PARAMETERS}
+TOOLS = [{"type": "function", "function": FUNCTION}]
+
+
+def write_scripted(folder, name, template):
+    """Any token that is not in the script begins it. Of a token's several successors, the first that the grammar allows is taken."""
+    run("export", folder, "--model", "seeded:1")
+    thoughts, call, end = SCRIPTS[name]
+    script = [*thoughts, *call, end]
+    phrases = [phrase for phrase in dict.fromkeys(script) if phrase not in CONTROLS]
+    ids = {text: id for id, text in enumerate([f"<0x{byte:02X}>" for byte in range(256)] + CONTROLS + phrases)}
+    embedding, head = np.zeros((2, len(ids), 32))
+    embedding[:, 0], head[ids[script[0]], 0] = 1, 5
+    for index, (text, successor) in enumerate(pairwise(script)):
+        axis = 1 + list(dict.fromkeys(script)).index(text)
+        # The last tag ends all calls, so it goes before the start of another.
+        embedding[ids[text], axis], head[ids[successor], axis] = 1, 40 - (4 if successor == "</tool_call>" else index) / 2
+    replace(folder / "model.safetensors", {"model.embed_tokens.weight": 300 * embedding, "lm_head.weight": head, "model.norm.weight": np.ones(32)})
+    flags = {"special": True, "single_word": False, "lstrip": False, "rstrip": False, "normalized": False}
+    files = {
+        "config.json": json.loads((folder / "config.json").read_text()) | {"vocab_size": len(head), "max_position_embeddings": 16384},
+        "tokenizer.json": {
+            "model": {"type": "BPE", "vocab": ids, "merges": [], "byte_fallback": True},
+            "added_tokens": [{"id": ids[text], "content": text, **flags} for text in CONTROLS],
+        },
+        "tokenizer_config.json": {"chat_template": template.read_text(), "eos_token": "<|eos|>"},
+    }
+    for file, content in files.items():
+        (folder / file).write_text(json.dumps(content))
+    return folder
+
+
+@pytest.mark.parametrize("template", TEMPLATES)
+def test_a_family_thinks_and_calls_through_every_api(tmp_path, template):
+    name, path = TEMPLATES[template]
+    with Swarm(write_scripted(tmp_path / name, name, path)) as swarm:
+        gateway, expected = swarm.up("--peers 1"), ("Hm.", "weather", ARGUMENTS)
+        options = {"tools": TOOLS, "temperature": 0, "chat_template_kwargs": {"enable_thinking": True}}
+        chat = lambda messages: gateway.openai.chat.completions.create(model=name, messages=messages, max_tokens=60, extra_body=options).choices[0]
+        choice = chat(QUESTION)
+        [call] = choice.message.tool_calls
+        assert (choice.message.reasoning_content, call.function.name, json.loads(call.function.arguments)) == expected
+        assert (choice.message.content, choice.finish_reason) == (None, "tool_calls")
+
+        tool = {"name": "weather", "description": "Looks it up", "input_schema": PARAMETERS}
+        with gateway.anthropic.messages.stream(model=name, messages=QUESTION, tools=[tool], max_tokens=2000, extra_body={"temperature": 0},
+                                               thinking={"type": "enabled", "budget_tokens": 1024}) as stream:
+            thoughts, use = stream.get_final_message().content
+        assert (thoughts.thinking, use.name, use.input) == expected
+
+        thoughts, use = gateway.openai.responses.create(model=name, input=QUESTION, tools=[{"type": "function", **FUNCTION}], temperature=0,
+                                                        reasoning={"effort": "high"}, store=False).output
+        assert (thoughts.content[0].text, use.name, json.loads(use.arguments)) == expected
+
+        body = {"model": name, "messages": QUESTION, "tools": TOOLS, "think": True, "stream": False, "options": {"temperature": 0}}
+        message = json.load(request(f"{gateway.url}/api/chat", "POST", body))["message"]
+        [use] = (call["function"] for call in message["tool_calls"])
+        assert (message["thinking"], use["name"], use["arguments"]) == expected
+
+        turn = {"role": "assistant", "content": "Wait.", "tool_calls": [call.model_dump()]}
+        history = [*QUESTION, turn, {"role": "tool", "tool_call_id": call.id, "content": "Rain."}]
+        alone = reference(history, 60, swarm.model, **options)
+        assert chat(history).digest == alone["digest"]
+        spelling = {id: text for text, id in json.loads((swarm.model / "tokenizer.json").read_text())["model"]["vocab"].items()}
+        prompt = "".join(chr(id) if id < 256 else spelling[id] for id in alone["prompt"])
+        assert prompt.index("Wait.") < prompt.index("".join(SCRIPTS[name][1]).replace(LINE_BREAK, "\n")) < prompt.rindex("Rain.")
