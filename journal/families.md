@@ -124,6 +124,24 @@ log-probabilities within 0.04. It knows neither of the other architectures. A mi
 Wrong guess: that `rotary_dim` says how much of MiniMax-M3's heads is turned. transformers saves 64 and heeds only `partial_rotary_factor`, and llama.cpp heeds only `rotary_dim`.
 The published file has both. One that transformers has saved gets transformers' reading, and any other is refused unless the two agree.
 
+### Their markup
+
+None of the three writes a call as a name and then JSON or flat tags, so each would have been taught Qwen's format, on which it was never trained.
+
+| family | a call | how it is known |
+| --- | --- | --- |
+| Gemma 4 | `call:f{city:<\|"\|>Oslo<\|"\|>}` | learnt from the template, as a `Nesting` |
+| MiniMax-M3 | an element for each member and item, with a token before every tag | the same |
+| Muse Glimmer | a message to the tool, with flat tags in it | written down in `chat/atem.rs`, since the template cannot show how thoughts, words and calls follow each other |
+
+- **One writer of rules.** A `Nesting` changes only how strings, keys and brackets are spelt, so every keyword that binds JSON binds these too.
+- **MiniMax's arguments are not streamed.** `7` may be a number or a text, and nothing a text, a list or an object. Only the schema says which, and under a union only by a later argument.
+- **We do not give Gemma 4 the prompt that transformers does for words before a call.** Its template writes them after the call's result, ends the turn, and opens no other.
+  We put them before the call, where the model wrote them.
+- **`<|eom|>` ends a turn in other families,** and in Muse's only a message. As an end token it would have cut every answer off after its thoughts.
+
+`CHAT_TEMPLATES=FOLDER pytest tests/test_markup.py` runs published templates through all four APIs.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

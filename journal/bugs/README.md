@@ -64,7 +64,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 617
+## Fixed: 618
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [A family's calls were not learnt if its files did not list the token that follows them](chat-the-probe-misses-ends-that-only-the-template-names.md)
 - [gpt-oss could begin its thoughts again past their budget](chat-thoughts-begin-again-past-their-budget.md)
 - [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
 - [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
