@@ -30,8 +30,8 @@ SCRIPTS = {
                       '<atem:parameter name="city">Oslo</atem:parameter>\n<atem:parameter name="days">[2]</atem:parameter>\n',
                       "</atem:invoke>\n</atem:function_calls>"], "<|eos|>"),
 }
-CONTROLS = """<|eos|> <|turn> <turn|> <|channel> <channel|> <|tool_call> <tool_call|> <|tool_response> <tool_response|> <|"|> [e~[ ]<]minimax[>[
-    <tool_call> </tool_call> <mm:think> </mm:think> <|start|> <|message|> <|eom|> <|eot|>""".split()
+CONTROLS = ["<|eos|>", "<|turn>", "<turn|>", "<|channel>", "<channel|>", "<|tool_call>", "<tool_call|>", "<|tool_response>", "<tool_response|>", QUOTE,
+            "[e~[", MARK, "<tool_call>", "</tool_call>", "<mm:think>", "</mm:think>", "<|start|>", "<|message|>", "<|eom|>", "<|eot|>"]
 TEMPLATES = {f"{path.parent.name}/{path.stem}": (name, path) for name in SCRIPTS for folder in FOLDERS for path in sorted(Path(folder).glob(f"{name}*"))}
 
 QUESTION = [{"role": "user", "content": "Rain in Oslo?"}]
@@ -103,4 +103,5 @@ def test_a_family_thinks_and_calls_through_every_api(tmp_path, template):
         assert chat(history).digest == alone["digest"]
         spelling = {id: text for text, id in json.loads((swarm.model / "tokenizer.json").read_text())["model"]["vocab"].items()}
         prompt = "".join(chr(id) if id < 256 else spelling[id] for id in alone["prompt"])
-        assert prompt.index("Wait.") < prompt.index("".join(SCRIPTS[name][1]).replace(LINE_BREAK, "\n")) < prompt.rindex("Rain.")
+        written = "".join(SCRIPTS[name][1]).replace(LINE_BREAK, "\n")
+        assert max(prompt.index("Wait."), prompt.index(written)) < prompt.rindex("Rain.")

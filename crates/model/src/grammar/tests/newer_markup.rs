@@ -230,6 +230,9 @@ fn a_wish_about_thoughts_reaches_each_template_by_its_own_name() {
         assert_eq!(minimax.read(&request, answer), said(thoughts, "Yes."));
     }
     assert!(muse().prompt(&wishing(json!({"reasoning_effort": "low"}))).starts_with("Strength: low."));
+    let thinks = |variables| gemma().prompt(&wishing(variables)).starts_with("<|think|>");
+    let overruled = json!({"reasoning_effort": "high", "enable_thinking": false});
+    assert_eq!([json!({}), json!({"reasoning_effort": "high"}), overruled].map(thinks), [false, true, false]);
 }
 
 #[test]
