@@ -47,7 +47,7 @@ FAMILIES = {
 }
 if folder := os.environ.get("CHAT_TEMPLATES"):
     FAMILIES |= {path.name: path.read_text() for path in sorted(Path(folder).glob("*.jinja"))}
-TURN_ENDS = "<|im_end|> <|eot_id|> <|eom_id|> <end_of_turn> <｜end▁of▁sentence｜> <|observation|> <|user|> <|return|> [e~["
+TURN_ENDS = "<|im_end|> <|eot_id|> <|eom_id|> <end_of_turn> <｜end▁of▁sentence｜> <|observation|> <|user|> <|return|> [e~[ <turn|> <|tool_response> <|eot|>"
 
 CITY = {"type": "object", "properties": {"city": {"type": "string", "description": "Its name"}}, "required": ["city"]}
 STEP = {"type": "object", "properties": {"step": {"type": "number", "description": "In hours", "default": 1e-05}}}
