@@ -25,12 +25,15 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("attn_kv_b", &["self_attn.kv_b_proj"]),
     ("indexer.attn_q_b", &["self_attn.indexer.wq_b"]),
     ("indexer.attn_k", &["self_attn.indexer.wk"]),
-    ("indexer.k_norm", &["self_attn.indexer.k_norm"]),
+    ("indexer.k_norm", &["self_attn.indexer.k_norm", "self_attn.index_k_norm"]),
+    ("indexer.q_norm", &["self_attn.indexer.q_norm", "self_attn.index_q_norm"]),
+    ("indexer.q_proj", &["self_attn.indexer.q_proj", "self_attn.index_q_proj"]),
+    ("indexer.k_proj", &["self_attn.indexer.k_proj", "self_attn.index_k_proj"]),
     ("indexer.proj", &["self_attn.indexer.weights_proj"]),
     ("attn_sinks.weight", &["self_attn.sinks"]),
     ("attn_output", &["self_attn.o_proj"]),
     ("attn_qkv", &["linear_attn.in_proj_qkv"]),
-    ("attn_gate", &["linear_attn.in_proj_z"]),
+    ("attn_gate", &["linear_attn.in_proj_z", "self_attn.gate_proj"]),
     ("ssm_beta", &["linear_attn.in_proj_b"]),
     ("ssm_alpha", &["linear_attn.in_proj_a"]),
     ("ssm_conv1d", &["linear_attn.conv1d"]),
@@ -41,33 +44,65 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ("ffn_norm", &["post_attention_layernorm", "pre_feedforward_layernorm"]),
     ("post_attention_norm", &["post_attention_layernorm"]),
     ("post_ffw_norm", &["post_feedforward_layernorm"]),
+    ("post_ffw_norm_1", &["post_feedforward_layernorm_1"]),
+    ("pre_ffw_norm_2", &["pre_feedforward_layernorm_2"]),
+    ("post_ffw_norm_2", &["post_feedforward_layernorm_2"]),
+    ("layer_output_scale.weight", &["layer_scalar"]),
+    ("ffn_gate_inp_scale.weight", &["router.scale"]),
+    ("ffn_down_exps_scale.weight", &["router.per_expert_scale"]),
     ("ffn_gate", &["mlp.gate_proj"]),
     ("ffn_up", &["mlp.up_proj"]),
     ("ffn_down", &["mlp.down_proj"]),
-    ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate"]),
+    ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate", "router.proj"]),
     ("exp_probs_b.bias", &["mlp.gate.e_score_correction_bias", "block_sparse_moe.e_score_correction_bias"]),
     ("ffn_gate_exps", &["mlp.experts.{expert}.gate_proj", "block_sparse_moe.experts.{expert}.w1"]),
     ("ffn_up_exps", &["mlp.experts.{expert}.up_proj", "block_sparse_moe.experts.{expert}.w3"]),
     ("ffn_down_exps", &["mlp.experts.{expert}.down_proj", "block_sparse_moe.experts.{expert}.w2"]),
-    ("ffn_gate_up_exps.weight", &["mlp.experts.gate_up_proj"]),
+    ("ffn_gate_up_exps.weight", &["mlp.experts.gate_up_proj", "experts.gate_up_proj"]),
     ("ffn_gate_up_exps.bias", &["mlp.experts.gate_up_proj_bias"]),
-    ("ffn_down_exps.weight", &["mlp.experts.down_proj"]),
+    ("ffn_down_exps.weight", &["mlp.experts.down_proj", "experts.down_proj"]),
     ("ffn_down_exps.bias", &["mlp.experts.down_proj_bias"]),
     ("ffn_gate_inp_shexp", &["mlp.shared_expert_gate"]),
-    ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj", "mlp.shared_expert.gate_proj"]),
-    ("ffn_up_shexp", &["mlp.shared_experts.up_proj", "mlp.shared_expert.up_proj"]),
-    ("ffn_down_shexp", &["mlp.shared_experts.down_proj", "mlp.shared_expert.down_proj"]),
+    (
+        "ffn_gate_shexp",
+        &[
+            "mlp.shared_experts.gate_proj",
+            "mlp.shared_expert.gate_proj",
+            "block_sparse_moe.shared_experts.gate_proj",
+        ],
+    ),
+    (
+        "ffn_up_shexp",
+        &[
+            "mlp.shared_experts.up_proj",
+            "mlp.shared_expert.up_proj",
+            "block_sparse_moe.shared_experts.up_proj",
+        ],
+    ),
+    (
+        "ffn_down_shexp",
+        &[
+            "mlp.shared_experts.down_proj",
+            "mlp.shared_expert.down_proj",
+            "block_sparse_moe.shared_experts.down_proj",
+        ],
+    ),
 ];
 
 /// The stems for which some GGUF files have another.
-const GGUF: &[(&str, &[&str])] =
-    &[("ffn_norm", &["ffn_norm", "post_attention_norm"]), ("ssm_a.weight", &["ssm_a"])];
+const GGUF: &[(&str, &[&str])] = &[
+    ("ffn_norm", &["ffn_norm", "post_attention_norm"]),
+    ("ssm_a.weight", &["ssm_a"]),
+    ("ffn_gate_inp_scale.weight", &["ffn_gate_inp.scale"]),
+    ("ffn_down_exps_scale.weight", &["ffn_down_exps.scale"]),
+];
 
-/// GGUF's tensors that may hold the rows of several of ours, in the order in which a config lists those.
-pub const FUSED: [(&str, &[&str]); 3] = [
+/// The stored tensors that may hold the rows of several of ours, in the order in which a config lists those.
+pub const FUSED: [(&str, &[&str]); 4] = [
     ("attn_qkv.", &["attn_q.", "attn_k.", "attn_v."]),
     ("attn_qkv_gate.", &["attn_qkv.", "attn_gate."]),
     ("ssm_beta_alpha.", &["ssm_beta.", "ssm_alpha."]),
+    (".gate_up_proj.", &[".gate_proj.", ".up_proj."]),
 ];
 
 /// The names under which a file may hold our tensor `name`, of a block or of the ends. There is at least one.
