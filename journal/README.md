@@ -73,6 +73,7 @@ Read these first, in this order.
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
+| [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
 
@@ -81,6 +82,7 @@ Read these first, in this order.
 | [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
 | [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
+| [true answers](true-answers.md) | who decides between two holders that differ |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
@@ -96,7 +98,8 @@ Read these first, in this order.
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [router-ties](router-ties.md) | models with experts differ from transformers only at near ties in the router |
 | [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; why GLM-5.2 is refused |
-| [recurrent-state](recurrent-state.md) | Qwen3.5's state is a log that only grows, so it can be cut back anywhere; what that costs |
+| [recurrent-state](recurrent-state.md) | Qwen3.5's live state is a log, and a state is kept for every 1,024 positions; how a peer charges for both |
+| [row-sizes](row-sizes.md) | a design, not built: boundaries of any size, rows with integers, and all that assumes one width |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
@@ -148,6 +151,7 @@ Read these first, in this order.
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
 | [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
+| [landing](landing.md) | a queue that halves its way to a culprit; the tests on real clocks get cores of their own |
 
 ## Records
 

@@ -7,8 +7,8 @@ use crate::device::{Device, DeviceWeights, Offload};
 use crate::seeded::Seeded;
 use crate::text::{Text, TextSettings};
 use crate::{
-    AnswerFormat, Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels,
-    ModelError, ModelInfo, ModelSpec,
+    AnswerFormat, Block, CacheCost, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError,
+    Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
 use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
@@ -75,6 +75,7 @@ impl Model {
             vocabulary,
             context,
             end_tokens: Vec::new(),
+            recurrence: None,
         };
         Ok(Model { kernels, ..Model::new(info, origin) })
     }
@@ -151,10 +152,10 @@ impl Model {
             return Ok(embedding);
         }
         let embedding = match self.checkpoint() {
-            None => Embedding::load(config, &Seeded::ends(config)),
-            Some(checkpoint) => {
-                PartWeights::load(checkpoint, Part::Embedding, |weights| Embedding::load(config, weights))?
-            }
+            None => Embedding::load(config, self.kernels, &Seeded::ends(config)),
+            Some(checkpoint) => PartWeights::load(checkpoint, Part::Embedding, |weights| {
+                Embedding::load(config, self.kernels, weights)
+            })?,
         };
         Ok(self.embedding.get_or_init(|| embedding))
     }
@@ -218,7 +219,9 @@ impl Model {
         match self.head() {
             Some(head) => {
                 let on_device = self.offload.get().and_then(|offload| offload.logits(activations));
-                on_device.unwrap_or_else(|| head.logits(activations))
+                let mut logits = on_device.unwrap_or_else(|| head.products(activations));
+                head.cap(&mut logits);
+                logits
             }
             None => activations.chunks(hashed::WIDTH).flat_map(hashed::logits).collect(),
         }
@@ -297,7 +300,7 @@ impl Model {
 
     /// The checkpoint's chat template, or a plain one if it has none.
     pub fn chat_template(&self) -> ChatTemplate {
-        self.text().chat_template(&self.info.end_tokens)
+        self.text().chat_template(&self.info().end_tokens)
     }
 
     /// How its files say to sample from it, with the seed 0. Like a request's settings, these are a stranger's word.
@@ -384,6 +387,9 @@ impl From<Checkpoint> for Model {
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
+            recurrence: CacheCost::of_blocks(&checkpoint.manifest.config, checkpoint.manifest.precision())
+                .filter_map(CacheCost::recurrence)
+                .reduce(Recurrence::max),
         };
         Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
     }

@@ -14,12 +14,24 @@ pub fn of(model_type: &str) -> Value {
             json!({"rms_norm_eps": 1e-6, "rope.partial_rotary_factor": 0.25})
         }
         "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
+        "minimax_m3" | "minimax_m3_vl_text" => json!({
+            "rms_norm_eps": 1e-6, "rope.rope_theta": 5e6, "rope.partial_rotary_factor": 1, "routed_scaling_factor": 2,
+            "index_n_heads": 4, "index_head_dim": 128, "index_block_size": 128, "index_topk_blocks": 16, "index_local_blocks": 1,
+        }),
         "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
         "gemma3_text" => json!({
             "rms_norm_eps": 1e-6, "sliding_window": 4096, "rope.rope_theta": 1e6, "query_pre_attn_scalar": 256,
             // The published folders that also see pictures leave these out.
             "vocab_size": 262_208, "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 256,
             "max_position_embeddings": 131_072, "tie_word_embeddings": true,
+        }),
+        "gemma4_text" => json!({
+            "rms_norm_eps": 1e-6, "sliding_window": 512, "hidden_size_per_layer_input": 256, "tie_word_embeddings": true,
+            "head_dim": 256, "global_head_dim": 512, "num_key_value_heads": 4,
+        }),
+        "muse_glimmer_text" => json!({
+            "rms_norm_eps": 1e-5, "sliding_window": 2048, "qk_scale_factor": 3.87, "output_multiplier": 0.196_116_135_138_184_04,
+            "final_logit_softcapping": 20, "head_dim": 128, "num_key_value_heads": 2,
         }),
         "glm4_moe" => {
             json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})

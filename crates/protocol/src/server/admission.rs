@@ -87,7 +87,7 @@ impl Admission {
         let reserve_share =
             if applicant.is_continued { self.cache_reserve_share } else { self.reserve_share };
         let kept = match is_repair {
-            true => older.map(|it| u64::from(it.expected_length)).sum(),
+            true => older.map(|it| u64::from(store.room().taken_by(it.expected_length))).sum(),
             false => (reserve_share * self.capacity as f32) as u64,
         };
         let growth = Growth::from(demand);
@@ -97,13 +97,22 @@ impl Admission {
         let fits = |(block, used): (u16, u64), lately_used: u64| match is_repair {
             // Alone, a session leaves nobody short, so it may take the reserve too.
             false if used <= length => used <= cache,
-            // The count of places takes all other holders for full, which is too little reason to throw a history away.
-            false if applicant.is_continued && self.places.are_ample(block, cache) => used + kept <= cache,
+            // The other holders have the room for a loss, and would have no more of it if this history were thrown away.
+            false if applicant.is_continued && self.places.are_ample(block, cache, used) => {
+                used + self.least_reserve() <= cache
+            }
             false => {
                 // What has lately been in use includes a follow-up's own last turn.
                 let most = used.max(lately_used + if applicant.is_continued { 0 } else { length });
                 let own = Prospect { block, cache, used: most, reserve_share, length };
-                used + kept <= cache && self.places.suffice(own)
+                let (verified, beyond_repair) = self.verified_on_two(store, block);
+                let has_room = if beyond_repair == 0 {
+                    used + kept <= cache
+                } else {
+                    let kept = (reserve_share * cache.saturating_sub(beyond_repair) as f32) as u64;
+                    used.max(verified + length) + kept <= cache
+                };
+                has_room && self.places.suffice(own)
             }
             true => used + kept <= cache,
         };
@@ -132,6 +141,20 @@ impl Admission {
         if !is_repair && applicant.is_saturated { Err(Refusal::Full(span)) } else { Ok(()) }
     }
 
+    /// If a block has only two holders, the room of its verified sessions, and of one among them that neither holder could cache twice.
+    /// No reserve would help that one after a loss, so the reserve is a share of the rest.
+    fn verified_on_two<K: Copy + Ord + std::hash::Hash>(&self, store: &KvStore<K>, block: u16) -> (u64, u64) {
+        let cache = self.capacity.into();
+        if !self.places.is_one_of_two(block) {
+            return (0, 0);
+        }
+        let [all, short] = [cache, cache / 2].map(|length| {
+            let ignore = Ignore { all_but_verified_within: Some(length), ..Ignore::default() };
+            store.forecast(Span::new(block, block + 1), None, ignore)[0]
+        });
+        (all, all.saturating_sub(short))
+    }
+
     /// Whether a block's verified sessions, and this new one, would have places for both chains after a loss.
     fn fits_twice<K: Copy + Ord + std::hash::Hash>(
         &self,
@@ -142,8 +165,8 @@ impl Admission {
     ) -> bool {
         let (cache, length) = (self.capacity.into(), store.charge(growth.end).into());
         self.places.room_for_verified(block, cache, length).is_none_or(|room| {
-            // A session that fits none of the smaller holders takes no place there from another.
-            let all_but_verified_within = Some(self.places.third_cache(block, cache).unwrap_or(cache));
+            // A session that fits none of the smaller holders, or of two holders not twice, takes no place there from another.
+            let all_but_verified_within = Some(self.places.third_cache(block, cache).unwrap_or(cache / 2));
             let ignore = Ignore { all_but_verified_within, ..ignore };
             store.forecast(Span::new(block, block + 1), Some(growth), ignore)[0] <= room.max(length)
         })
@@ -208,7 +231,11 @@ mod tests {
     use std::cmp::Reverse;
 
     use super::super::kv_store::Standing;
+    use relay_model::CacheRoom;
+
     use super::*;
+
+    const ROOM: CacheRoom = CacheRoom { capacity: 1000, recurrence: None };
     use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
 
     const ALL: Span = Span::new(0, 2);
@@ -242,7 +269,7 @@ mod tests {
 
     /// A cache of 1,000 positions, with one replica that has computed so many of its 500.
     fn half_full(computed: u32) -> KvStore<u8> {
-        let mut store = KvStore::new(2, 1000);
+        let mut store = KvStore::new(2, ROOM);
         let growth = demand(500, 0).into();
         store.insert(0, ALL, Standing::Running { admitted: Reverse(Time::ZERO), growth });
         store.resize(0, computed, 0);
@@ -258,7 +285,7 @@ mod tests {
         );
         assert_eq!(admission.check(&half_full(500), &applicant(Class::Repair, 490, 0)), Ok(()));
         assert_eq!(
-            admission.check(&KvStore::<u8>::new(2, 1000), &applicant(Class::Prefill, 1000, 0)),
+            admission.check(&KvStore::<u8>::new(2, ROOM), &applicant(Class::Prefill, 1000, 0)),
             Ok(())
         );
     }
@@ -277,6 +304,24 @@ mod tests {
             admission.check(&half_full(500), &Applicant { is_continued, ..applicant(Class::Prefill, 400, 0) })
         };
         assert_eq!([check(false), check(true)], [Err(Refusal::Full(ALL)), Ok(())]);
+    }
+
+    #[test]
+    fn so_it_may_the_rest_where_other_holders_have_room_unless_all_may_be_filling_at_once() {
+        let holder = |name, used: u32| {
+            let mut advert = crate::Advert { cache_positions: 1000, ..crate::Advert::idle(name, ALL, 1.0) };
+            advert.load.spare_positions = 1000 - used;
+            advert
+        };
+        let is_let_in = |(own, others)| {
+            let holders = Vec::from_iter((1..10).map(|name| holder(name, others)));
+            let holders = Vec::from_iter(&holders);
+            let mut admission = Admission { cache_reserve_share: 0.1, ..Admission::new(1000) };
+            admission.places.review(&holder(0, own), &holders, &holders, std::iter::empty());
+            let turn = Applicant { is_continued: true, ..applicant(Class::Prefill, 430, 0) };
+            admission.check(&half_full(500), &turn).is_ok()
+        };
+        assert_eq!([(500, 200), (500, 800), (0, 0)].map(is_let_in), [true, false, false]);
     }
 
     #[test]
