@@ -80,6 +80,25 @@ fn a_client_whose_drafts_are_all_wrong_gets_few_of_them_computed() {
     assert!((200..200 + 128 + 2 * 200).contains(&computed), "{computed}");
 }
 
+#[test]
+fn a_slow_peer_takes_drafts_one_a_batch() {
+    let first_batches = [0.05, 5.0].map(|position_ms| {
+        let config = peer_config(PEER, BLOCKS);
+        let mut bench = Bench::serving(PeerConfig { cost: Cost { position_ms, ..config.cost }, ..config });
+        let mut spec = bench.spec(1000, REPAIR);
+        spec.demand.length = 1;
+        let spec = bench.start(CLIENT, spec, 1).unwrap();
+        bench.hold_work();
+        bench.say(CLIENT, inputs(spec.id, rows(&[1; 13], 1, 12)));
+        let Some([Work::Batch(jobs)]) = bench.held_work.as_deref() else { panic!("no batch has begun") };
+        let positions = jobs[0].positions;
+        bench.release_work();
+        bench.wait(1.0);
+        (positions, bench.give(CLIENT, &spec).unwrap().drafted)
+    });
+    assert_eq!(first_batches, [(12, 12), (1, 12)]);
+}
+
 /// A hop that is about to leave could send a forged draft on its way, and then replace it by a wrong one that it calls committed.
 #[test]
 fn a_new_source_s_draft_does_not_confirm_what_the_old_one_has_committed() {

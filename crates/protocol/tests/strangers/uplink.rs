@@ -7,6 +7,7 @@ use crate::bench::*;
 const CLIENT: NodeId = node(1);
 const READER: NodeId = node(2);
 const COPY: NodeId = node(3);
+const NEXT_HOP: NodeId = node(4);
 
 impl Bench {
     /// Gives a new replica so many `rows`, which a `reader` then asks for.
@@ -97,4 +98,31 @@ fn a_replay_that_was_announced_and_then_closed_is_in_nobody_s_quote() {
         bench.give(CLIENT, &second).unwrap().queue_ms > 200
     });
     assert_eq!(is_queued, [true, false]);
+}
+
+/// What the peer asks for a draft, as the next hop of a running session hears it, in idle passes of a step.
+fn price(mut bench: Bench) -> f32 {
+    let mut spec = bench.spec(200, REPAIR);
+    spec.demand.length = 1;
+    let subscribe = subscribe(&spec, NEXT_HOP);
+    bench.start(CLIENT, spec.clone(), 1).unwrap();
+    bench.say(NEXT_HOP, Message::Subscribe(Box::new(subscribe)));
+    bench.wait(0.6);
+    let sent = [bench.say(CLIENT, prompt(spec.id, 2)), bench.wait(0.2)].concat();
+    let price = sent.into_iter().find_map(|sent| match sent {
+        (NEXT_HOP, Message::Inputs { spent, .. }) => Some(spent.price_ms),
+        _ => None,
+    });
+    // A ms for each block, and a row at 100 Mbit/s.
+    let pass_ms = f32::from(BLOCKS.len()) + 1.31;
+    (price.expect("a step passes all bulk") / pass_ms).round()
+}
+
+#[test]
+fn a_link_s_price_is_bounded_under_a_replay_and_high_while_its_copies_lag() {
+    let mut lagging = Bench::replaying();
+    for _ in 0..3 {
+        lagging.stream(200, COPY, subscription(1, Class::Background));
+    }
+    assert_eq!([Bench::new(), Bench::replaying(), lagging].map(price), [0.0, 10.0, 110.0]);
 }
