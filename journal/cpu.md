@@ -46,7 +46,7 @@ What is left to gain is in the number of wake-ups, and so in fewer messages a to
 
 ## Fewer and cheaper wake-ups
 
-**Decision.** The lab hands a computing peer the rows that it could only queue as its batch ends (`lab/src/edge/hold.rs`), and a nap is a plain sleep.
+**Decision.** The lab hands a computing peer the rows that it could only queue as its batch ends (`processes/src/edge/hold.rs`), and a nap is a plain sleep.
 That saves about a tenth of a small swarm's CPU. **At full size no gain has been shown: the machine stays saturated.**
 
 Small swarms here are the main job in one region, with a sixth or a tenth of each count and no faults, on eight cores of a noisy Xeon. At 231ee07 a token took

@@ -21,7 +21,7 @@ the same 1.1 would hold at temperature 0. It does, so nothing was fitted again.
 that is new. Both constants were first guesses, and were kept. A suffix automaton would find the longest match exactly, but is hard to cut back.
 
 SmolLM2-1.7B answered the prompts of `scripts/draft-prompts.json`, with up to 200 tokens each, and each drafter guessed every token from the true text before it
-(`cargo bench -p relay-model --bench drafts`). Each cell is the mean confidence and the rate of hits. The tuning prompts gave the same picture.
+(`cargo bench -p relay-chat --bench drafts`). Each cell is the mean confidence and the rate of hits. The tuning prompts gave the same picture.
 
 | held-out prompts | 135M, temperature 0 | 135M, 0.8 | lookup, 0 | lookup, 0.8 |
 | --- | --- | --- | --- | --- |

@@ -66,6 +66,10 @@ The two loops over seeds now use rayon. On busy cores the protocol's took 37 s f
 **Its key.** `relay lab` imports `output.rs`, which blanks invitations out of errors. Following imports so led to 30 files of `relay`, most of them about swarms and routers.
 The key now has the eight that a job passes through.
 
+**Two crates more.** The key also had all of `net` and `model`. By their paths, 227 of the 353 commits since 9d86995d changed it, and only 126 changed what is simulated.
+So the templates, grammars and schemas went to `chat`, the real processes to `processes`, and the four items of `net` that the simulator follows to `protocol`.
+All 403 histories stayed the same. The sandbox was to go too, but the tokenizer runs in it. The sampler and the drafter were to stay, but they hold a grammar.
+
 **This CPU.** With `-Ctarget-cpu=native`, 079be303 wrote the same 403 histories. `two-sites` on one thread, in pairs at once on a busy machine, took 119.0, 115.4 and 119.3 s of CPU,
 where it took 138.6, 120.0 and 123.0. So the gain is 3% or 4%, with one outlier. The main job had [gained 8%](simulator-speed.md).
 

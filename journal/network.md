@@ -1,7 +1,7 @@
 # The network, and what a message costs
 
 The main scenario has to run as 700 processes on one machine, with emulated delays at most 5 ms late. So
-the figure that shaped `crates/net` and `crates/lab/src/edge` is CPU for each message.
+the figure that shaped `crates/net` and `crates/processes/src/edge` is CPU for each message.
 
 ## Choices
 

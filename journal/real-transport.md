@@ -31,7 +31,7 @@ Every run in this entry, real or simulated, predates [slow-start](slow-start.md)
 
 | mechanism | from |
 | --- | --- |
-| a dial takes two round trips, repeats its SYN each second, and fails after 5 s | TCP, then Noise with lazy negotiation; `net/src/settings.rs` |
+| a dial takes two round trips, repeats its SYN each second, and fails after 5 s | TCP, then Noise with lazy negotiation; `protocol/src/transport/settings.rs` |
 | a window of 10 segments, Reno until the first loss or long queue, then CUBIC with HyStart, and halving for each timeout's worth of idling | Linux's defaults, and [slow-start](slow-start.md) |
 | 66 bytes of headers for each 1,448 | Ethernet, IP and TCP |
 | a lost packet costs a round trip, two, or a timeout, and 30% of the window, or half under Reno | RFC 8985 and 9438; throughput is within 25% of Mathis's formula |

@@ -2,7 +2,7 @@
 
 The grammar's tests read the cases from CASES, so that they need no Python. To try others:
 
-    python3 tests/spellings.py SEED COUNT > /tmp/cases && SPELLINGS=/tmp/cases cargo test -p relay-model --lib spellings
+    python3 tests/spellings.py SEED COUNT > /tmp/cases && SPELLINGS=/tmp/cases cargo test -p relay-chat --lib spellings
 """
 
 import json
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from jsonschema import Draft202012Validator
 
-CASES = Path(__file__).parent.parent / "crates/model/src/grammar/tests/spellings.jsonl"
+CASES = Path(__file__).parent.parent / "crates/chat/src/grammar/tests/spellings.jsonl"
 SEED, COUNT = 1, 150
 NUMBERS = [0, 1, -1, 2, 7, 10, 12, 99, 100, 1500, -250, 2500000, 0.5, -0.5, 0.25, 0.1, 0.3, 2.5, 12.5, 99.9, 2.5e-05, -1e-07, 6.02e12]
 STRINGS = ["", "a", "7", "1.5", "true", "[1]", "{a}", '"a"', "all", "a/b", "Zürich", "東京", "🐟", "a\nb", " <b>&", "C:\\x", "\x7f\x01", "x-1"]

@@ -290,6 +290,6 @@ def test_gates_that_run_at_once_see_only_whole_entries(tmp_path, capsys):
 
 def test_this_projects_key_covers_the_simulator_and_all_below_it_and_no_more():
     files = {os.path.relpath(path, ROOT / "crates") for path in sources.read(ROOT).files}
-    below = [f"{crate}/src/lib.rs" for crate in ["lab", "protocol", "net", "model", "kernels", "disk"]]
+    below = [f"{crate}/src/lib.rs" for crate in ["lab", "protocol", "model", "kernels", "disk"]]
     assert files >= {*below, "relay/src/main.rs", "relay/src/lab/run.rs", "relay/src/output.rs"}
-    assert [name for name in files if re.match(r"gateway/|gpu/|\w+/tests/|\.\./docs/|relay/src/(gateway|swarm)", name)] == []
+    assert [name for name in files if re.match(r"net/|chat/|processes/|gateway/|gpu/|\w+/tests/|\.\./docs/|relay/src/(gateway|swarm)", name)] == []

@@ -14,7 +14,7 @@ import pytest
 from actor import replace
 from harness import Swarm, reference, request, run
 
-FOLDERS = [Path(__file__).parent.parent / "crates/model/tests/fixtures/templates", *filter(None, [os.environ.get("CHAT_TEMPLATES")])]
+FOLDERS = [Path(__file__).parent.parent / "crates/chat/tests/fixtures/templates", *filter(None, [os.environ.get("CHAT_TEMPLATES")])]
 MARK, QUOTE = "]<]minimax[>[", '<|"|>'
 # A second token for that byte, which no prompt has.
 LINE_BREAK = "<0x0a>"

@@ -8,7 +8,7 @@
 
 **Fix.** They are shown as `{"invalid_arguments": TEXT}`, which every template can write. A refusal would end an agent's conversation for good. Empty text and `null` still mean no arguments.
 
-**Test.** `arguments_that_are_no_object_are_shown_as_text` in `crates/model/src/chat/layout.rs`.
+**Test.** `arguments_that_are_no_object_are_shown_as_text` in `crates/chat/src/chat/layout.rs`.
 
 **Attacked.** With 19 forms of arguments: scalars, trailing text, two objects, `NaN`, a byte order mark, a lone surrogate and 300 levels. Each was shown whole. Of a key that is given twice the last counts, as in Python.
 

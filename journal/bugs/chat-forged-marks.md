@@ -8,7 +8,7 @@
 
 **Fix.** Those digits are now a hash of the whole chat, which no part of it can hold.
 
-**Test.** `a_message_that_holds_the_marks_of_another_chat_hides_no_loss` in `crates/model/src/chat/layout.rs`.
+**Test.** `a_message_that_holds_the_marks_of_another_chat_hides_no_loss` in `crates/chat/src/chat/layout.rs`.
 
 **Attacked.** Only by reading. A chat would have to hold 64 bits of its own hash, and could then only hide a loss from its own sender.
 

@@ -11,6 +11,6 @@ at which an answer ends too.
 
 **Fix.** It gets the same list as a session does.
 
-**Test.** `each_thinks_speaks_and_calls_twice` in `crates/model/src/grammar/tests/newer_markup.rs`.
+**Test.** `each_thinks_speaks_and_calls_twice` in `crates/chat/src/grammar/tests/newer_markup.rs`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ calls are spelt out as text. If a mark is still missing, the request is refused 
 
 Four conversations went through the 82 templates in llama.cpp's tree, before and after. No prompt that was whole changed, none lacks a part now, and none is newly refused.
 
-**Test.** `whatever_a_template_would_leave_out_is_shown_in_another_way` and the tests beside it, in `crates/model/src/chat/layout.rs`.
+**Test.** `whatever_a_template_would_leave_out_is_shown_in_another_way` and the tests beside it, in `crates/chat/src/chat/layout.rs`.
 
 **Attacked.** Messages full of tags such as `</think>` and `<tool_response>` went through the 82 templates. Only an assistant's words before `</think>` were left out, which those templates take for thoughts.
 Marks could be forged (`chat-forged-marks.md`), and broken arguments were emptied (`chat-broken-arguments-emptied.md`).

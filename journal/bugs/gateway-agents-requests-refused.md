@@ -8,4 +8,4 @@
 
 **Fix.** See [coding-agents](../coding-agents.md).
 
-**Test.** `tests/test_coding_agents.py`, and `model/src/chat/prefix.rs`.
+**Test.** `tests/test_coding_agents.py`, and `chat/src/chat/prefix.rs`.

@@ -11,6 +11,6 @@
 **Fix.** A chat has `removed_tools`, which stay in the prompt and cannot be called. A listed tool that is defined anew is removed in the same way, so that only
 its new schema binds.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
+**Test.** `crates/chat/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
 
 **Cost.** None.

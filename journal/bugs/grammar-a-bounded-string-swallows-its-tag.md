@@ -10,6 +10,6 @@
 
 **Fix.** Any string can.
 
-**Test.** `any_string_in_tags_may_lack_the_line_break_before_its_closing_tag` in `crates/model/src/grammar/tests/wrappers.rs`.
+**Test.** `any_string_in_tags_may_lack_the_line_break_before_its_closing_tag` in `crates/chat/src/grammar/tests/wrappers.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** Such an id is optional and free. A bare call may be indented, tagged, and say `arguments`. A prefill that begins a call is refused.
 
-**Test.** `crates/model/src/grammar/tests/wrappers.rs`.
+**Test.** `crates/chat/src/grammar/tests/wrappers.rs`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 In tags, the text `1.10` then came back as a number. The reader now takes such an argument's type from the conditions.
 
-**Test.** `an_argument_may_be_named_by_a_condition` in `crates/model/src/grammar/tests/arguments.rs`.
+**Test.** `an_argument_may_be_named_by_a_condition` in `crates/chat/src/grammar/tests/arguments.rs`.
 
 **Cost.** Such a tool takes any further argument, of any type, since conditions are not enforced.

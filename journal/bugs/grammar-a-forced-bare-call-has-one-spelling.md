@@ -10,6 +10,6 @@
 
 **Fix.** Both have the same rules, less the choice of words.
 
-**Test.** `a_forced_bare_call_has_all_the_spellings_of_a_free_one` in `crates/model/src/grammar/tests/turns.rs`.
+**Test.** `a_forced_bare_call_has_all_the_spellings_of_a_free_one` in `crates/chat/src/grammar/tests/turns.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** The turn may end after it too.
 
-**Test.** `a_line_break_after_a_call_forces_no_other` in `crates/model/src/grammar/tests/wrappers.rs`.
+**Test.** `a_line_break_after_a_call_forces_no_other` in `crates/chat/src/grammar/tests/wrappers.rs`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Fix.** Only a model that wanted another digit goes on. Any other's number is completed as an amendment, and ends.
 
-**Test.** `it_gets_a_valid_one_with_no_exponent_in_every_format`, in `crates/model/src/grammar/tests/overruled.rs`.
+**Test.** `it_gets_a_valid_one_with_no_exponent_in_every_format`, in `crates/chat/src/grammar/tests/overruled.rs`.

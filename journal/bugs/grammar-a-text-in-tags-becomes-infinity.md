@@ -10,6 +10,6 @@
 
 **Fix.** It is then a string if the schema allows that, unless it is a list or an object and the schema allows those too.
 
-**Test.** `a_text_stays_one_though_it_spells_json_that_cannot_be_held` in `crates/model/src/grammar/tests/arguments.rs`.
+**Test.** `a_text_stays_one_though_it_spells_json_that_cannot_be_held` in `crates/chat/src/grammar/tests/arguments.rs`.
 
 **Cost.** None.

@@ -12,4 +12,4 @@
 
 That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.
+**Test.** `tests/test_steered_numbers.py`, and `crates/chat/src/grammar/tests/overruled.rs`.

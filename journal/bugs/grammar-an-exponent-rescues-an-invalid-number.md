@@ -16,4 +16,4 @@ Two other ways were weighed. Forbidding `2.5` again would turn a valid `2.5e6` i
 
 That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.
+**Test.** `tests/test_steered_numbers.py`, and `crates/chat/src/grammar/tests/overruled.rs`.

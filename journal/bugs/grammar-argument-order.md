@@ -9,6 +9,6 @@ lines. Nested objects and the optional keys of a JSON answer were lost in the sa
 
 **Fix.** We write the rules for objects ourselves, with a bit for each key that has come. [The journal](../key-order.md) has the options.
 
-**Test.** `crates/model/src/grammar/tests/key_order.rs`.
+**Test.** `crates/chat/src/grammar/tests/key_order.rs`.
 
 [Some objects still kept the order](grammar-key-order-still-loses-arguments.md) after this.

@@ -11,7 +11,7 @@
 
 **Fix.** We write the terminals for numbers and formats. A number's is exact, with or without an exponent, so it also binds a tool that no validator checks.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
 
 **Cost.** An `integer` may come as `5.0` or `2.5e6`, as JSON Schema allows. A model that wants a number out of bounds can begin it, and must then add an
 exponent.

@@ -12,7 +12,7 @@
 a model that was taught our format, or whose calls have no marker, is also asked for words in a last system message. Both sizes of SmolLM2 then answered in
 words.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
+**Test.** `crates/chat/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
 
 **Cost.** The gateway picks such an answer's tokens, and refuses `ignore_eos` for it. After the added message, the next turn computes this answer's KV cache
 again.

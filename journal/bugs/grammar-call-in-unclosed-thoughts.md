@@ -13,6 +13,6 @@ commentary, and some headers of calls were forbidden.
 thoughts, since a model may draft a call there and think better of it. Only where the turn could not end does a call's opening end them. Harmony may end in any
 channel, and has the missing headers.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs`.
+**Test.** `crates/chat/src/grammar/tests/turns.rs`.
 
 **Cost.** Thoughts that follow a call's opening are held back until they end.

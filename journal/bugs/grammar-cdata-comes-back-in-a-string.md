@@ -10,6 +10,6 @@
 
 **Fix.** A string with markup is rendered too. Where the template wraps it, the grammar allows that wrapper around any string, and the reader takes it off. A wrapped string may have the closing tag in it.
 
-**Test.** `minicpm_s_cdata_is_no_part_of_a_string` in `crates/model/src/grammar/tests/call_formats.rs`.
+**Test.** `minicpm_s_cdata_is_no_part_of_a_string` in `crates/chat/src/grammar/tests/call_formats.rs`.
 
 **Cost.** One more small rendering for a request with tools in tags.

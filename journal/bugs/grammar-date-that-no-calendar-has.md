@@ -10,7 +10,7 @@
 
 **Fix.** Our own pattern has the Gregorian rule.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@
 
 **Fix.** `{"not": {}}` allows nothing, and a reference is decoded as a URI's fragment is.
 
-**Test.** `digits_stay_a_text_beside_a_branch_for_nothing_and_behind_an_encoded_reference` in `crates/model/src/grammar/tests/arguments.rs`.
+**Test.** `digits_stay_a_text_beside_a_branch_for_nothing_and_behind_an_encoded_reference` in `crates/chat/src/grammar/tests/arguments.rs`.
 
 **Cost.** None.

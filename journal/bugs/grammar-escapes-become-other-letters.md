@@ -10,6 +10,6 @@
 
 **Fix.** We write the terminals for strings. Each letter of a pattern, a format, an enum or a key stands for all of its usual spellings.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
 
 **Cost.** Larger grammars.

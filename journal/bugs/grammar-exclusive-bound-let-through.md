@@ -10,6 +10,6 @@
 
 **Fix.** Our own terminals for numbers. The library still divides by a `multipleOf`, and is then given the first and the last multiple as inclusive bounds.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** None.

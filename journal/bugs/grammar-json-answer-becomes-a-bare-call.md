@@ -10,6 +10,6 @@
 
 **Fix.** Only a tool's whole name and the key of its arguments begin such a call, with spaces or without.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs`.
+**Test.** `crates/chat/src/grammar/tests/turns.rs`.
 
 **Cost.** A bare call of a tool that was not offered is now text, where it became a call of another tool.

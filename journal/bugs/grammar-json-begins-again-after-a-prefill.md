@@ -11,6 +11,6 @@
 **Fix.** Both start from the JSON with which the begun text ends. If no valid answer begins so, the request is refused. After mere words, the JSON still begins
 anew.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
+**Test.** `crates/chat/src/grammar/tests/turns.rs` and `tests/test_constraints.py`.
 
 **Cost.** The grammar reads the begun JSON once for each choice.

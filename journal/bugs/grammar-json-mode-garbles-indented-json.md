@@ -11,6 +11,6 @@ left was a very unlikely one.
 
 **Fix.** Bounded blank space may stand between any two of JSON's tokens, and before the answer. [The journal](../valid-spellings.md) has the rule behind this.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs` and `tests/test_valid_answers.py`.
 
 **Cost.** An indented answer has more tokens. A seed gives another answer than before.

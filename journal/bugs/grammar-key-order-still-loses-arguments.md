@@ -13,7 +13,7 @@ library's rule, which keeps the schema's order. So did a whole schema that had a
 **Fix.** We write the rules for all objects, and leave dead branches out. Rules that would be too large bind fewer levels of values, and the validator checks
 the rest. An answer's required keys may come in any order too.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs` and `key_order.rs` beside it.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs` and `key_order.rs` beside it.
 
 **Cost.** A model that was not told of an open schema may write four keys of its own first. A schema no longer makes a model give its reasons before its
 conclusion.

@@ -14,4 +14,4 @@ Whole digits are still steered, as by any grammar: 85 becomes 8 under a maximum 
 
 That fix failed requests, and [one rule for all types](../overruling.md) has replaced it.
 
-**Test.** `tests/test_steered_numbers.py`, and `crates/model/src/grammar/tests/overruled.rs`.
+**Test.** `tests/test_steered_numbers.py`, and `crates/chat/src/grammar/tests/overruled.rs`.

@@ -10,6 +10,6 @@
 
 **Fix.** An integer has one too, if it may be negative. Elsewhere the model is denied the sign, and writes the same value without it.
 
-**Test.** `at_the_edges_of_bounds_and_formats` in `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `at_the_edges_of_bounds_and_formats` in `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** The probe learns how the template writes null, true and false. Both spellings are allowed and read.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** Under such a template, a parameter that may be null cannot be the string "None". The template cannot tell them apart either.

@@ -10,6 +10,6 @@
 
 **Fix.** Only what follows the question counts. After its marker the model is led into the form that it was asked for.
 
-**Test.** `olmo_s_marker_opens_a_call_though_its_instructions_name_it` in `crates/model/src/grammar/tests/call_formats.rs`.
+**Test.** `olmo_s_marker_opens_a_call_though_its_instructions_name_it` in `crates/chat/src/grammar/tests/call_formats.rs`.
 
 **Cost.** None.

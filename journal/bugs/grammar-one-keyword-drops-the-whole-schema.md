@@ -10,6 +10,6 @@
 
 **Fix.** Such a tool's schema no longer passes through the library. Our rules skip each keyword that they cannot enforce.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** None.

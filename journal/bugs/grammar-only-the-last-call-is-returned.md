@@ -13,6 +13,6 @@ The same happened in unclosed thoughts, if the calls were parted otherwise than 
 malformed one, none is returned. A draft that the turn's end repeats letter for letter is not left behind.
 
 **Test.** `all_the_calls_that_end_a_turn_are_returned_however_they_are_parted` and `no_call_is_returned_if_another_would_be_left_in_the_words`, in
-`crates/model/src/grammar/tests/turns.rs`.
+`crates/chat/src/grammar/tests/turns.rs`.
 
 **Cost.** A turn that shows an example, or drafts a call in unclosed thoughts, and then ends with another call, calls nothing. A reader keeps a copy of an answer's words.

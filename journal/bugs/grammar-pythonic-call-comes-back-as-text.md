@@ -11,6 +11,6 @@
 **Fix.** The probe notes whether a template writes calls so. An answer that begins with a tool's name and a parenthesis is then held back. It is returned as
 calls if all of it is such calls, and they follow their schemas.
 
-**Test.** `crates/model/src/grammar/tests/turns.rs`. No trained model of such a family was run.
+**Test.** `crates/chat/src/grammar/tests/turns.rs`. No trained model of such a family was run.
 
 **Cost.** Such an answer is not streamed. No grammar binds it, so a call that breaks its schema is still text.

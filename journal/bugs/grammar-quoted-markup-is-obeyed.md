@@ -10,7 +10,7 @@
 
 **Fix.** In the grammar, each marker that has a token of its own gets a flag before it, in the rules and in that token alike. The reader puts a wedge into a marker that spans tokens, and takes it out of what it gives out.
 
-**Test.** `crates/model/src/grammar/tests/quotations.rs`.
+**Test.** `crates/chat/src/grammar/tests/quotations.rs`.
 
 **Attacked.** Independently. The flag counted as a letter of a bounded string, and `tool_choice: "none"` forbade a quoted marker. Both are mended.
 

@@ -10,6 +10,6 @@
 
 **Fix.** One writer makes the members of objects and of calls in tags, and only their notation differs.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** An argument whose type depends on the others is given out at the call's end.

@@ -8,9 +8,9 @@
 
 **Cause.** The grammar demanded quotes of such a string, and no template writes them.
 
-**Fix.** Grammar and reader open every union through one module, `crates/model/src/schema`. A bare string is allowed beside JSON, and the reader decides once
+**Fix.** Grammar and reader open every union through one module, `crates/chat/src/schema`. A bare string is allowed beside JSON, and the reader decides once
 the value is whole: it is JSON if that follows the schema, and else a string.
 
-**Test.** `crates/model/src/grammar/tests/spellings.rs`.
+**Test.** `crates/chat/src/grammar/tests/spellings.rs`.
 
 **Cost.** Such a value is not streamed in pieces. Where a string may begin with a bracket, only the validator checks what a list beside it holds.

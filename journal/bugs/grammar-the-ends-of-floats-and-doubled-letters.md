@@ -12,6 +12,6 @@
 
 The same test found that a `duration` cannot be `PT1.5H`. JSON Schema takes that format from RFC 3339, which has no such fraction, so it stays.
 
-**Test.** `the_greatest_and_the_least_float_pass_a_bound` and the next test in `crates/model/src/grammar/tests/arguments.rs`.
+**Test.** `the_greatest_and_the_least_float_pass_a_bound` and the next test in `crates/chat/src/grammar/tests/arguments.rs`.
 
 **Cost.** A float with no upper bound has a longer rule.

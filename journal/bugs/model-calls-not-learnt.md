@@ -10,6 +10,6 @@ calls, which came back as text.
 **Fix.** A name may end at the next tag. Where a format cannot be learnt, the probe still takes the tag or fence that its calls begin with. That then opens a call as
 `<tool_call>` does, and the grammar leads the model through the rest.
 
-**Test.** `crates/model/src/grammar/tests/call_formats.rs`.
+**Test.** `crates/chat/src/grammar/tests/call_formats.rs`.
 
 A format with no marker at all, such as `[f(a=1)]`, has [an entry of its own](grammar-pythonic-call-comes-back-as-text.md).

@@ -6,7 +6,7 @@
 12 of 12 sessions paused: for 8.5 to 8.9 s with no delay, and **for 10.2 s with round trips of 120 ms**. Over circuits it was 1.8 to 3.2 s.
 
 **Cause.** Nothing changes on the client's own machine, and the peer's router drops packets from the new address in silence. So the
-connection lasted until `USER_TIMEOUT`, 8 s (`net/src/settings.rs`), and only then was the peer dialed again, through its relay.
+connection lasted until `USER_TIMEOUT`, 8 s (`protocol/src/transport/settings.rs`), and only then was the peer dialed again, through its relay.
 
 **Fix.** Once nothing has been acknowledged for 1 s, in spite of two retransmissions, the node is dialed beside the connection (`net/src/wire/silent.rs`). If the old one is
 still silent when the new one is ready, the new one takes over, and the latest questions are repeated on it. If the dial fails, nothing changes. Only Linux is asked what is

@@ -10,6 +10,6 @@
 
 **Fix.** They are joined by the markup of a commentary, as the model wrote them. A call that has text and no thoughts is left as transformers has it: the template tells callers that they may put the thoughts there.
 
-**Test.** `thoughts_come_back_in_under_any_of_their_names` in `crates/model/src/grammar/tests/mod.rs`, which had expected the joined text.
+**Test.** `thoughts_come_back_in_under_any_of_their_names` in `crates/chat/src/grammar/tests/mod.rs`, which had expected the joined text.
 
 **Cost.** None.

@@ -22,6 +22,7 @@ DETERMINISTIC = [
     "protocol/src/lib.rs",
     "protocol/tests/strangers/main.rs",
     "relay/tests/lab.rs",
+    "chat/src/lib.rs",
     "fuzz/tests/corpora.rs",
     "fuzz/src/lib.rs",
     "emulator/src/lib.rs",

@@ -5,7 +5,8 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use relay_model::{ChatMessage, Checkpoint, Model, ModelSpec, Part, Reference, Sampling, export};
+use relay_chat::{ChatMessage, ChatModel};
+use relay_model::{Checkpoint, Model, ModelSpec, Part, Reference, Sampling, export};
 use serde_json::json;
 use tempfile::{TempDir, tempdir};
 

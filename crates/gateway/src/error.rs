@@ -7,7 +7,8 @@ use axum::http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use relay_model::{GrammarError, InputError, NotFinite, PickError};
+use relay_chat::{GrammarError, PickError};
+use relay_model::{InputError, NotFinite};
 use relay_protocol::GenerateError;
 use serde_json::{Value, json};
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use relay_model::{GrammarCompiler, Model};
+use relay_chat::GrammarCompiler;
+use relay_model::Model;
 
 use crate::access;
 use crate::error::ApiError;

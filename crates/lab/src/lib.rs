@@ -2,15 +2,13 @@
 //! scored. `docs/SCENARIOS.md` defines all three.
 
 pub mod check;
-mod edge;
 pub mod fuzz;
 pub mod history;
 pub mod hosts;
 pub mod link;
 pub mod prices;
-pub mod processes;
 pub mod report;
-mod rogue;
+pub mod rogue;
 pub mod scenario;
 pub mod score;
 pub mod sim;

@@ -92,7 +92,7 @@ impl Cache {
     }
 
     /// The last position up to `wanted` to which it can be cut back for a prefix.
-    pub(crate) fn cut(&self, wanted: u32) -> u32 {
+    pub fn cut(&self, wanted: u32) -> u32 {
         match self.memory {
             Memory::Recurrent(_) => Recurrence::cut(wanted, self.positions()),
             _ => wanted - wanted % PAGE_POSITIONS,

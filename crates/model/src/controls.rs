@@ -9,6 +9,7 @@ use tokenizers::{Model, OffsetType, PreTokenizer, Token, Tokenizer};
 const MOST_SEARCHED: usize = 1 << 14;
 /// One byte that JSON's strings allow. In a token, a letter that Unicode never assigns stands in for it, so that no token can forge it.
 pub const FLAG: char = '\x7F';
+/// That letter.
 pub const STAND_IN: char = '\u{FDD0}';
 
 /// Spellings, sorted. None begins with another.

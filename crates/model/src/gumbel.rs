@@ -12,6 +12,7 @@ use std::f64::consts::{LN_2, SQRT_2};
 pub struct Noise(u64);
 
 impl Noise {
+    /// It follows from these two alone.
     pub fn new(seed: u64, position: u32) -> Noise {
         Noise(random::bits(seed, position.into()))
     }

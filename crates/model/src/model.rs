@@ -5,10 +5,9 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, Embedding, Head, Layer, Source};
 use crate::device::{Device, DeviceWeights, Offload};
 use crate::seeded::Seeded;
-use crate::text::{Text, TextSettings};
+use crate::text::{TemplateSource, Text, TextSettings};
 use crate::{
-    AnswerFormat, Block, CacheCost, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError,
-    Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
+    Block, CacheCost, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
 use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
@@ -239,7 +238,7 @@ impl Model {
     }
 
     /// The same, for a caller that may have the activation's logits already.
-    pub(crate) fn sample_from<L: AsRef<[f32]>>(
+    pub fn sample_from<L: AsRef<[f32]>>(
         &self,
         activation: &[f32],
         logits: impl FnOnce() -> L,
@@ -288,19 +287,14 @@ impl Model {
         (2 * self.info.context as usize).clamp(*MOST_TOKENS.start(), *MOST_TOKENS.end())
     }
 
-    /// The tokens after which the model gives the assistant's next turn, and how that turn is written.
-    pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<(Vec<u32>, AnswerFormat), InputError> {
-        Chat { messages: messages.to_vec(), ..Chat::default() }.prompt(self)
-    }
-
     /// The spellings that are markup only as one token.
-    pub(crate) fn markers(&self) -> &crate::controls::Controls {
+    pub fn markers(&self) -> &crate::controls::Controls {
         self.text().markers(&self.info.end_tokens)
     }
 
-    /// The checkpoint's chat template, or a plain one if it has none.
-    pub fn chat_template(&self) -> ChatTemplate {
-        self.text().chat_template(&self.info().end_tokens)
+    /// What its chat template is made of.
+    pub fn template_source(&self) -> TemplateSource<'_> {
+        self.text().template_source(&self.info().end_tokens)
     }
 
     /// How its files say to sample from it, with the seed 0. Like a request's settings, these are a stranger's word.
@@ -367,7 +361,8 @@ impl Model {
             .map(|config| self.load_head(config).expect("`load_ends` comes first, where it may fail"))
     }
 
-    pub(crate) fn text(&self) -> &Text {
+    /// Its tokenizer, and what goes with that.
+    pub fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
         self.load_ends().expect("`load_ends` comes first, where it may fail");
         self.text.get().map_or(&BYTES, |text| &text.0)

@@ -78,7 +78,7 @@ impl Footprint {
     }
 
     /// For a cache of so many positions in every block, if its pages are full.
-    pub(crate) fn all_caches(&self, positions: u32) -> u64 {
+    pub fn all_caches(&self, positions: u32) -> u64 {
         self.caches.iter().map(|cost| cost.bytes(positions, positions.into())).sum()
     }
 }

@@ -108,7 +108,7 @@ impl Sampling {
     }
 
     /// Applies the bias and the penalties.
-    pub(crate) fn adjust<'a>(&self, logits: &'a [f32], position: u32, history: &History) -> Cow<'a, [f32]> {
+    pub fn adjust<'a>(&self, logits: &'a [f32], position: u32, history: &History) -> Cow<'a, [f32]> {
         let mut logits = Cow::Borrowed(logits);
         for &(token, bias) in &self.logit_bias {
             if let Some(logit) = logits.to_mut().get_mut(token as usize) {
@@ -138,7 +138,7 @@ impl Sampling {
     }
 
     /// The same for the logit of one token, which is in `history`.
-    pub(crate) fn adjust_one(&self, token: u32, logit: f32, history: &History) -> f32 {
+    pub fn adjust_one(&self, token: u32, logit: f32, history: &History) -> f32 {
         let biases = self.logit_bias.iter().filter(|&&(biased, _)| biased == token);
         let logit = biases.fold(logit, |logit, (_, bias)| logit + bias);
         if !self.needs_history() {
@@ -162,7 +162,7 @@ impl Sampling {
     }
 
     /// Applies the other rules to logits that have been [adjusted](Self::adjust).
-    pub(crate) fn draw(&self, logits: &[f32], position: u32) -> u32 {
+    pub fn draw(&self, logits: &[f32], position: u32) -> u32 {
         let (likeliest, peak) = greatest(logits);
         if self.is_greedy() || !peak.is_finite() {
             return likeliest;
@@ -211,7 +211,8 @@ impl Sampling {
         })
     }
 
-    pub(crate) fn is_greedy(&self) -> bool {
+    /// Whether chance has no part in a pick.
+    pub fn is_greedy(&self) -> bool {
         self.temperature <= 0.0 || self.temperature.is_nan()
     }
 }

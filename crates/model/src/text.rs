@@ -1,9 +1,8 @@
 //! Between text and tokens.
 
-use crate::chat::atem;
 use crate::controls::Controls;
 use crate::encoder::{Encoder, Reading};
-use crate::{ChatTemplate, InputError, Sampling, recommended, tokenizer};
+use crate::{InputError, Sampling, recommended, tokenizer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
@@ -46,6 +45,10 @@ const MORE_TURN_ENDS: [&str; 9] = [
 ];
 /// The first of each pair ends a turn only in a template that has the second: gpt-oss's, and GLM's.
 const AMBIGUOUS_ENDS: [(&str, &str); 2] = [("<|call|>", "<|return|>"), ("<|user|>", "<|observation|>")];
+/// Muse Glimmer ends a message with this, and not its turn.
+pub const ATEM_END: &str = "<|eom|>";
+/// The header of its thoughts, by which its template is known.
+pub const ATEM_THOUGHTS: &str = " to=self<|message|>";
 
 /// How a checkpoint handles text, in Hugging Face's terms.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -123,6 +126,19 @@ pub struct Text {
     markers: OnceLock<Controls>,
 }
 
+/// A chat template's text, and the tokens that it may write.
+#[derive(Debug)]
+pub struct TemplateSource<'a> {
+    /// `None` if the checkpoint has no template.
+    pub jinja: Option<&'a str>,
+    /// The first token's spelling.
+    pub bos_token: &'a str,
+    /// The end token's.
+    pub eos_token: &'a str,
+    /// Those of all tokens that end a turn.
+    pub ends: Vec<String>,
+}
+
 /// What is known of a tokenizer outside its sandbox.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vocabulary {
@@ -143,7 +159,7 @@ struct Spelling {
 }
 
 impl Text {
-    pub fn new(mut settings: TextSettings, vocabulary: u32) -> Result<Text, tokenizers::Error> {
+    pub(crate) fn new(mut settings: TextSettings, vocabulary: u32) -> Result<Text, tokenizers::Error> {
         let TextSettings { chat_template, bos_token, eos_token, .. } = &settings;
         if chat_template.as_ref().map_or(0, String::len) + bos_token.len() + eos_token.len()
             > LONGEST_TEMPLATE
@@ -154,6 +170,7 @@ impl Text {
         Ok(Text { tokenizer, settings, controls: OnceLock::new(), markers: OnceLock::new() })
     }
 
+    /// The spellings that a message must not be able to forge.
     pub fn controls(&self) -> &Controls {
         let added = self.tokenizer.as_ref().map_or(&[][..], |(_, vocabulary)| &vocabulary.added);
         self.controls
@@ -168,7 +185,7 @@ impl Text {
         })
     }
 
-    pub fn recommended_sampling(&self) -> Option<&Sampling> {
+    pub(crate) fn recommended_sampling(&self) -> Option<&Sampling> {
         self.settings.sampling.as_ref()
     }
 
@@ -196,7 +213,7 @@ impl Text {
         let template = self.settings.chat_template.as_deref().unwrap_or_default();
         let is_meant = |name: &str| {
             AMBIGUOUS_ENDS.iter().all(|&(end, sign)| end != name || template.contains(sign))
-                && !(name == atem::END && template.contains(atem::THOUGHTS))
+                && !(name == ATEM_END && template.contains(ATEM_THOUGHTS))
         };
         let written =
             TURN_ENDS.iter().chain(&MORE_TURN_ENDS).filter(|&name| template.contains(name) && is_meant(name));
@@ -214,18 +231,14 @@ impl Text {
         ends
     }
 
-    pub fn chat_template(&self, end_tokens: &[u32]) -> ChatTemplate {
+    pub(crate) fn template_source(&self, end_tokens: &[u32]) -> TemplateSource<'_> {
         let TextSettings { chat_template, bos_token, eos_token, .. } = &self.settings;
         let ends = end_tokens
             .iter()
             .take(MOST_END_TOKENS)
             .map(|&token| String::from_utf8_lossy(&self.token_spelling(token)).into_owned());
-        ChatTemplate::new(
-            chat_template.as_deref(),
-            bos_token,
-            eos_token,
-            ends.filter(|end| !end.is_empty()).collect(),
-        )
+        let ends = ends.filter(|end| !end.is_empty()).collect();
+        TemplateSource { jinja: chat_template.as_deref(), bos_token, eos_token, ends }
     }
 
     /// What the tokenizer puts before every text.
@@ -233,18 +246,18 @@ impl Text {
         self.tokenizer.as_ref().map_or(&[], |(_, vocabulary)| &vocabulary.opening)
     }
 
-    pub fn decode(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
+    pub(crate) fn decode(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
         let adds_space = self.tokenizer.as_ref().is_some_and(|(_, vocabulary)| vocabulary.adds_space);
         let mut bytes = tokens.iter().flat_map(|&token| self.spell(token, with_controls)).peekable();
         bytes.next_if(|&byte| adds_space && byte == b' ');
         bytes.collect()
     }
 
-    pub fn token_bytes(&self, token: u32) -> Vec<u8> {
+    pub(crate) fn token_bytes(&self, token: u32) -> Vec<u8> {
         self.spell(token, false)
     }
 
-    pub fn token_spelling(&self, token: u32) -> Vec<u8> {
+    pub(crate) fn token_spelling(&self, token: u32) -> Vec<u8> {
         self.spell(token, true)
     }
 
@@ -256,7 +269,7 @@ impl Text {
         spelling.map(|it| it.bytes.to_vec()).unwrap_or_default()
     }
 
-    pub fn tokens(&self, text: &str, with_start: bool, most: usize) -> Result<Vec<u32>, InputError> {
+    pub(crate) fn tokens(&self, text: &str, with_start: bool, most: usize) -> Result<Vec<u32>, InputError> {
         self.read(text, if with_start { Reading::Whole } else { Reading::Bare }, most)
     }
 

@@ -7,7 +7,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use libp2p::kad::Mode;
-use relay_model::{Grammar, Model};
+use relay_chat::Grammar;
+use relay_model::Model;
 use relay_protocol::{Advert, Computed, Input, Listing, NodeId, Request, SessionEvent, SessionId, Verify};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};

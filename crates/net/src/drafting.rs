@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
-use relay_model::{Draft, DraftSession, Drafter, Grammar};
+use relay_chat::{DraftSession, Drafter, Grammar};
+use relay_model::Draft;
 use relay_protocol::{DraftOrder, Request, SessionId};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;

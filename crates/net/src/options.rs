@@ -3,7 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use relay_model::{Drafter, Model};
+use relay_chat::Drafter;
+use relay_model::Model;
 use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Span, Strategy};
 use tokio::sync::mpsc;
 

@@ -6,7 +6,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use relay_model::{Grammar, InputError, Model};
+use relay_chat::Grammar;
+use relay_model::{InputError, Model};
 use relay_protocol::{Advert, Floats, Listing, Request, SessionEvent, SessionId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -92,7 +93,7 @@ impl Choice {
         self.model.logits(&self.activation)
     }
 
-    /// The last block's output, which [`Model::sample`] or a [`Sampler`](relay_model::Sampler) picks a token from.
+    /// The last block's output, which [`Model::sample`] or a [`Sampler`](relay_chat::Sampler) picks a token from.
     pub fn activation(&self) -> &[f32] {
         &self.activation
     }

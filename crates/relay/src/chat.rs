@@ -1,7 +1,8 @@
 //! `relay chat`: a conversation on a terminal.
 
 use clap::builder::BoolishValueParser;
-use relay_model::{AnswerFormat, ChatMessage, InputError, Model, Sampling};
+use relay_chat::{AnswerFormat, ChatMessage, ChatModel};
+use relay_model::{InputError, Model, Sampling};
 use relay_net::Client;
 use relay_protocol::GenerateError;
 

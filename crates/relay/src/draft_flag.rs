@@ -3,7 +3,8 @@
 use std::str::FromStr;
 
 use anyhow::Context;
-use relay_model::{Drafter, Model, ModelError, ModelSpec};
+use relay_chat::Drafter;
+use relay_model::{Model, ModelError, ModelSpec};
 
 use crate::output::Output;
 use crate::swarm;

@@ -4,7 +4,8 @@ use std::io::{self, IsTerminal};
 
 use anyhow::ensure;
 use clap::builder::BoolishValueParser;
-use relay_model::{AnswerFormat, ChatMessage, Sampling};
+use relay_chat::{AnswerFormat, ChatMessage, ChatModel};
+use relay_model::Sampling;
 use relay_net::Client;
 
 use crate::device::DeviceFlag;

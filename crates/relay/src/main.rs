@@ -41,9 +41,9 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-#[cfg(target_os = "linux")]
-use relay_lab::processes;
 use relay_model::sandbox;
+#[cfg(target_os = "linux")]
+use relay_processes as processes;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 

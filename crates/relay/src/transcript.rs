@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use console::style;
 use futures::StreamExt;
-use relay_model::{AnswerFormat, AnswerReader, ChatMessage, Generated, Model, Parts};
+use relay_chat::{AnswerFormat, AnswerReader, ChatMessage, Parts};
+use relay_model::{Generated, Model};
 use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 

@@ -1,7 +1,7 @@
 //! OpenAI's `/v1/chat/completions`.
 
 use axum::response::sse::Event;
-use relay_model::{CallPiece, Chat, ResponseFormat, ToolCall, ToolChoice};
+use relay_chat::{CallPiece, Chat, ResponseFormat, ToolCall, ToolChoice};
 use serde_json::{Value, json};
 
 use super::completions::Frame;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::response::sse::Event;
-use relay_model::{AnswerFormat, Chat, Model, ResponseFormat};
+use relay_chat::{AnswerFormat, Chat, ResponseFormat};
+use relay_model::Model;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 

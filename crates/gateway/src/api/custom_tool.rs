@@ -1,6 +1,6 @@
 //! OpenAI's *custom* tools, which take free text. Open models know only functions, so they see one whose sole argument is that text.
 
-use relay_model::{LarkGrammar, ToolCall};
+use relay_chat::{LarkGrammar, ToolCall};
 use serde_json::{Value, json};
 
 use crate::error::ApiError;

@@ -92,7 +92,7 @@ pub struct Fields {
 
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Fields, ApiError> {
-        let mut fields = Fields::reread(&relay_model::keep_numbers(&surrogates::mend(body)))?;
+        let mut fields = Fields::reread(&relay_chat::keep_numbers(&surrogates::mend(body)))?;
         attachments::replace(&mut fields.values).map(|()| fields)
     }
 

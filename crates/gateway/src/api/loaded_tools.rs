@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::Tool;
+use relay_chat::Tool;
 
 /// By name, each with whether it may still be called. The methods that change it give the text that tells the model.
 #[derive(Default)]

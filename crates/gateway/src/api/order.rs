@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{AnswerFormat, Chat, ChatMessage, InputError, Interventions, Model, Sampling};
+use relay_chat::{AnswerFormat, Chat, ChatMessage};
+use relay_model::{InputError, Interventions, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 

@@ -2,7 +2,7 @@
 
 use std::mem::discriminant;
 
-use relay_model::{CallPiece, Parts, ToolCall};
+use relay_chat::{CallPiece, Parts, ToolCall};
 
 use crate::generation::Piece;
 

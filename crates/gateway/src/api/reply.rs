@@ -9,7 +9,8 @@ use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response, Sse};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use relay_model::{Model, unquote_arguments};
+use relay_chat::unquote_arguments;
+use relay_model::Model;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 

@@ -3,6 +3,7 @@
 //! vLLM calls the text `prompt`, and llama.cpp calls it `content`. Both are understood, each with its own defaults.
 
 use axum::response::Response;
+use relay_chat::ChatModel;
 use relay_model::{InputError, Model};
 use serde_json::json;
 

@@ -10,7 +10,8 @@ mod writer;
 
 use std::sync::Arc;
 
-use relay_model::{Digest, Logprobs, Pick, Sampler};
+use relay_chat::{Pick, Sampler};
+use relay_model::{Digest, Logprobs};
 use relay_protocol::{Floats, Request};
 
 pub use self::checked::checked;

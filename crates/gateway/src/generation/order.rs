@@ -1,6 +1,7 @@
 //! What a caller wants, whichever API it asked by.
 
-use relay_model::{AnswerFormat, Grammar, Interventions, Sampling, ThoughtBudget};
+use relay_chat::{AnswerFormat, Grammar, ThoughtBudget};
+use relay_model::{Interventions, Sampling};
 
 use crate::schema::Schemas;
 

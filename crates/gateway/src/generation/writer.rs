@@ -3,7 +3,8 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use relay_model::{AnswerReader, Digest, Logprobs, Model, Parts, Pick, Utf8Stream};
+use relay_chat::{AnswerReader, Parts, Pick};
+use relay_model::{Digest, Logprobs, Model, Utf8Stream};
 
 use super::echo::Echo;
 use super::order::Order;

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
+use relay_chat::{AnswerFormat, Chat, GrammarCompiler, LarkGrammar, ResponseFormat, Tool, ToolChoice};
 use relay_model::sandbox::{Service, resident_bytes};
-use relay_model::{
-    AnswerFormat, Chat, GrammarCompiler, LarkGrammar, Model, ModelSpec, ResponseFormat, Tool, ToolChoice,
-};
+use relay_model::{Model, ModelSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 

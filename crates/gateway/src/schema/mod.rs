@@ -13,8 +13,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use relay_chat::{AnswerFormat, Chat, ResponseFormat, Tool};
 use relay_model::sandbox::{self, Cost, Failure, Sandbox, Service};
-use relay_model::{AnswerFormat, Chat, ResponseFormat, Tool};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
@@ -98,5 +98,5 @@ impl SchemaChecker {
 
 /// The child's side of any [`sandbox`] that a gateway starts.
 pub fn sandbox_main(service: &str) -> io::Result<()> {
-    if service == Jobs::NAME { sandbox::serve::<Jobs>() } else { sandbox::main(service) }
+    if service == Jobs::NAME { sandbox::serve::<Jobs>() } else { relay_chat::sandbox_main(service) }
 }

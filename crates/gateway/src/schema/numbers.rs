@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use jsonschema::{Keyword, ValidationError, ValidationOptions};
-use relay_model::Decimal;
+use relay_chat::Decimal;
 use serde_json::{Map, Value};
 
 /// Stand-ins are the floats just above these. An answer's own numbers of such sizes are replaced too.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::merge::{Merged, Usage, merge};
 pub use self::record::Record;
-pub(crate) use self::record::{Entry, Recorder};
+pub use self::record::{Entry, Recorder};
 use crate::scenario::{Action, Fault, Scenario};
 
 /// The hosts file: the same on every host.
@@ -120,7 +120,7 @@ impl Hosts {
     }
 
     /// The indices of those that run `kind`, in one region or in any, each as often as its weight.
-    pub(crate) fn running(&self, kind: Kind, region: Option<&str>) -> Vec<usize> {
+    pub fn running(&self, kind: Kind, region: Option<&str>) -> Vec<usize> {
         let fits = |host: &Host| host.runs.contains(&kind) && region.is_none_or(|name| name == host.region);
         let hosts = self.hosts.iter().enumerate().filter(|(_, host)| fits(host));
         hosts.flat_map(|(index, host)| std::iter::repeat_n(index, host.weight.into())).collect()
@@ -142,7 +142,8 @@ impl Part {
 }
 
 impl Host {
-    pub(crate) fn region_in(&self, scenario: &Scenario) -> usize {
+    /// Its region's place among the scenario's.
+    pub fn region_in(&self, scenario: &Scenario) -> usize {
         let index = scenario.network.regions.iter().position(|name| *name == self.region);
         index.expect("the hosts were checked")
     }

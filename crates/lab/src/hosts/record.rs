@@ -18,7 +18,8 @@ const RECORD: &str = "part.jsonl";
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(clippy::large_enum_variant, reason = "an entry is read or written, and not kept")]
-pub(crate) enum Entry {
+#[allow(missing_docs, reason = "a variant has a comment if it needs one")]
+pub enum Entry {
     /// The lab has started on this host, perhaps not for the first time.
     Began(Part),
     /// The host was running.
@@ -68,7 +69,7 @@ impl Record {
 }
 
 /// Appends to a record from a thread of its own, so that a slow disk delays no fault and no session.
-pub(crate) struct Recorder {
+pub struct Recorder {
     entries: mpsc::Sender<Entry>,
     writer: JoinHandle<io::Result<()>>,
 }
@@ -102,6 +103,7 @@ impl Recorder {
         self.entries.send(entry).ok();
     }
 
+    /// Waits until all is written.
     pub fn close(self) -> io::Result<()> {
         drop(self.entries);
         self.writer.join().expect("the writer does not panic")

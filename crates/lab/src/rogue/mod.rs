@@ -21,9 +21,10 @@ const TICKS_A_SECOND: u64 = 10;
 
 /// It has stopped reading its connections, for good.
 #[derive(Debug)]
-pub(crate) struct StopsReading;
+pub struct StopsReading;
 
-pub(crate) struct Rogue {
+/// A hostile node's state machine.
+pub struct Rogue {
     vice: Vice,
     config: NodeConfig,
     /// The serving peers that it has heard of.
@@ -37,6 +38,7 @@ pub(crate) struct Rogue {
 }
 
 impl Rogue {
+    /// One that has not yet heard of any peer.
     pub fn new(vice: Vice, config: NodeConfig) -> Rogue {
         Rogue {
             vice,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use relay_model::Model;
-use relay_net::KeepWarm;
+use relay_protocol::transport::KeepWarm;
 use relay_protocol::{Client, Computed, Draft, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 

@@ -4,7 +4,7 @@ use relay_model::Model;
 use relay_protocol::Job;
 
 /// Changes the last bits of every output and tapped row, and samples from the result as an honest peer would.
-pub(crate) fn skew(job: &mut Job, salt: u32, model: &Model) {
+pub fn skew(job: &mut Job, salt: u32, model: &Model) {
     if !job.is_done() {
         return;
     }

@@ -26,11 +26,11 @@ use self::cast::{Life, Member};
 use self::draw::Key;
 use self::faults::{ActiveCut, Removal};
 pub use self::io::{Command, Cut, Node, NodeSpec, Observation, Offer, Progress, Session, Signal, Swarm};
-pub(crate) use self::lie::skew;
+pub use self::lie::skew;
 use self::load::{Asked, Asker};
 use self::record::Record;
 use self::share::Share;
-pub(crate) use self::share::key_name;
+pub use self::share::key_name;
 use crate::link::Nanos;
 use crate::scenario::{Action, Scenario, Vice};
 

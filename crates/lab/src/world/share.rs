@@ -18,7 +18,7 @@ pub(super) struct Share {
 }
 
 /// What routes call a peer of another host, until the records are merged.
-pub(crate) fn key_name(id: &NodeId) -> String {
+pub fn key_name(id: &NodeId) -> String {
     id.0[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -81,7 +81,7 @@ impl Director {
     }
 
     /// What has become of peers since this was last asked, and a pulse.
-    pub(crate) fn take_entries(&mut self, now: Nanos) -> Vec<Entry> {
+    pub fn take_entries(&mut self, now: Nanos) -> Vec<Entry> {
         let (changes, faults) = self.take_peer_lines();
         let changes = changes.into_iter().map(Entry::Peer);
         changes.chain(faults.into_iter().map(Entry::Fault)).chain([Entry::Pulse(self.ms(now))]).collect()

@@ -44,11 +44,9 @@ pub fn is_in_use() -> bool {
 
 /// The child's side of this crate's service `name`.
 pub fn main(name: &str) -> io::Result<()> {
-    use crate::{chat::Jinja, encoder::Tokenizing, grammar::Matchers};
+    use crate::encoder::Tokenizing;
     match name {
-        Jinja::NAME => serve::<Jinja>(),
         Tokenizing::NAME => serve::<Tokenizing>(),
-        Matchers::NAME => serve::<Matchers>(),
         _ => Err(io::Error::other(format!("there is no service `{name}`"))),
     }
 }
@@ -195,6 +193,6 @@ fn receive<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
 }
 
 /// A service that runs in this process may have panicked in an earlier call, and that call has had its error.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -3,7 +3,7 @@
 use crate::refusals::assert_refused;
 use crate::{configure, copy_of, open};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use relay_model::ChatMessage;
+use relay_chat::{ChatMessage, ChatModel};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;

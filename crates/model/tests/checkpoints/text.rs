@@ -1,8 +1,7 @@
 use crate::open;
 use crate::tiny::{Gguf, flag, list, number, string, text};
-use relay_model::{
-    Chat, ChatMessage, InputError, Model, ModelSpec, Sampler, Sampling, ThoughtBudget, export,
-};
+use relay_chat::{Chat, ChatMessage, ChatModel, Sampler, ThoughtBudget};
+use relay_model::{InputError, Model, ModelSpec, Sampling, export};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::{fs, path::Path};

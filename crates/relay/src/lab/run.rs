@@ -6,10 +6,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use relay_lab::history::History;
 use relay_lab::hosts::Part;
-use relay_lab::processes;
 use relay_lab::scenario::{Scenario, with_settings};
 use relay_lab::sim::{self, Simulation};
 use relay_lab::world::RunOptions;
+use relay_processes as processes;
 use relay_protocol::Strategy;
 
 use super::check::{SHOWN_OF_EACH_PROMISE, judge};

@@ -8,7 +8,8 @@ use std::thread;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use relay_model::{GrammarCompiler, Model, ModelSpec, Reference};
+use relay_chat::GrammarCompiler;
+use relay_model::{Model, ModelSpec, Reference};
 
 use self::question::{EXAMPLE, Question};
 use crate::device::{DeviceFlag, Work};

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use relay_model::{
-    AnswerFormat, AnswerReader, Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model,
-    NotFinite, Parts, Pick, PickError, Pooler, Pooling,
+use relay_chat::{
+    AnswerFormat, AnswerReader, Chat, ChatMessage, Grammar, GrammarCompiler, Parts, Pick, PickError,
 };
-use relay_model::{InterventionJson, Interventions, Reference, Sampler, Sampling, ThoughtBudget};
+use relay_chat::{Sampler, ThoughtBudget};
+use relay_model::{Generated, Logprobs, Model, NotFinite, Pooler, Pooling};
+use relay_model::{InterventionJson, Interventions, Reference, Sampling};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::failure::BadInput;
@@ -124,7 +125,7 @@ struct Call {
 
 impl Question {
     pub fn parse(bytes: &[u8], model: &Model, grammars: &GrammarCompiler) -> anyhow::Result<Question> {
-        let bytes = &*relay_model::keep_numbers(bytes);
+        let bytes = &*relay_chat::keep_numbers(bytes);
         let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
         let mut line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
         let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;

@@ -1,7 +1,8 @@
 //! `relay up --demo`: the promise, shown once. A session loses a peer, and not one bit changes.
 
 use anyhow::ensure;
-use relay_model::{AnswerFormat, Reference, Sampling};
+use relay_chat::AnswerFormat;
+use relay_model::{Reference, Sampling};
 use relay_net::{Client, peer_name};
 use relay_protocol::Request;
 

@@ -6,7 +6,7 @@ mod tools;
 use axum::Json;
 use axum::response::Response;
 use axum::response::sse::Event;
-use relay_model::ThoughtBudget;
+use relay_chat::ThoughtBudget;
 use serde_json::{Value, json};
 
 use self::input::read_chat;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use relay_model::{Chat, Tool, ToolChoice};
+use relay_chat::{Chat, Tool, ToolChoice};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

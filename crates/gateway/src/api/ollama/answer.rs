@@ -8,7 +8,8 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
-use relay_model::{Model, Parts, unquote_arguments};
+use relay_chat::{Parts, unquote_arguments};
+use relay_model::Model;
 use serde_json::{Value, json};
 
 use crate::api::Fields;

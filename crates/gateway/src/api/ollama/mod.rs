@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use relay_model::{AnswerFormat, Chat, ChatMessage, ResponseFormat};
+use relay_chat::{AnswerFormat, Chat, ChatMessage, ResponseFormat};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use relay_chat::ChatModel;
 use relay_model::{Model, Sampling};
 use serde_json::{Value, json};
 

@@ -1,6 +1,6 @@
 //! From a request for a response to a conversation.
 
-use relay_model::{Chat, ChatMessage, ResponseFormat, ToolCall, ToolChoice};
+use relay_chat::{Chat, ChatMessage, ResponseFormat, ToolCall, ToolChoice};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

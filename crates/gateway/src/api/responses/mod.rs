@@ -106,7 +106,7 @@ impl Reply for ResponseObject {
         for (name, value) in ECHOED.into_iter().filter_map(|name| Some((name, fields.peek(name)?))) {
             fixed[name] = value.clone();
         }
-        relay_model::drop_kept_text(&mut fixed);
+        relay_chat::drop_kept_text(&mut fixed);
         let (chat, mut origins) = input::read_chat(fields)?;
         let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();

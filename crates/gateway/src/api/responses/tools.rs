@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{Chat, Tool, ToolCall};
+use relay_chat::{Chat, Tool, ToolCall};
 use serde_json::{Value, json};
 
 use crate::api::custom_tool;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use relay_net::settings::{BUCKET, REPLICAS};
 use relay_protocol::DhtKey;
+use relay_protocol::transport::settings::{BUCKET, REPLICAS};
 
 use crate::link::Nanos;
 use crate::sim::identity::Identity;

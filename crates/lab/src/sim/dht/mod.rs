@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use relay_net::settings::{ANSWERS, GRACE, MOST_SENT, PARALLELISM, REPLICAS};
+use relay_protocol::transport::settings::{ANSWERS, GRACE, MOST_SENT, PARALLELISM, REPLICAS};
 use relay_protocol::{Advert, DhtKey};
 use rustc_hash::FxHashMap;
 

@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 
-use relay_net::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
+use relay_protocol::transport::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 use crate::link::Nanos;
 

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
-pub(super) use relay_net::settings::HEADER_BYTES;
-use relay_net::{Repeats, settings};
 use relay_protocol::Time;
+pub(super) use relay_protocol::transport::settings::HEADER_BYTES;
+use relay_protocol::transport::{Repeats, settings};
 
 use super::congestion::{Burst, Window};
 use super::deliveries::Unreported;
