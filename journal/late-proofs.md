@@ -18,7 +18,7 @@ missed their deadlines. In the dumps that were read whole, the newest question t
 | as it was | 23, 18, 18, 4, 3, 2, 0 | |
 | no `stop_waiting` | not run | seeds 31 and 1461 of 3,600 |
 | `stop_waiting` only for a question that a later one has passed, with no control | 0, 0, 0 | none of 600. With a like rule for suspects, 1461 |
-| **that, with a control, and for every miss** | 0 in six runs | seed 3122 of 3,600, by 24 ms: its only control had vanished too |
+| **that, with a control, and for every miss** | 0 in twelve runs | seed 3122 of 3,600, by 24 ms: its only control had vanished too |
 | the same, where a dial that began at the same instant counts as later | 1, 0, 0, 0 | none of 600, nor 3122 |
 
 Long waits were as many with the rule as without: 59, 59 and 31 against 60, 59 and 37, in runs that took turns.
