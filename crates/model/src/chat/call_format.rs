@@ -115,9 +115,9 @@ impl CallFormat {
         })
     }
 
-    /// Whether `text` has a call with no marker, to any tool and in any spacing or order. The key of its arguments gives it away.
+    /// Whether `text` has a call with no marker, to any tool and in any spacing, quotes or order. The key of its arguments gives it away.
     pub fn has_bare_call(&self, text: &str) -> bool {
-        let letters = |text: &str| String::from_iter(text.split_whitespace());
+        let letters = |text: &str| String::from_iter(text.split_whitespace()).replace('\'', "\"");
         let (text, [_, middles]) = (letters(text), self.around_bare_name());
         self.marker().is_none()
             && middles.iter().any(|it| text.contains(letters(it).trim_start_matches("\",")))

@@ -221,6 +221,7 @@ fn no_call_is_returned_if_another_would_be_left_in_the_words() {
             rome.replace("\"f\"", "\"h\""),
             rome.replace("\"}", "}"),
             rome.replace("\":", "\" :"),
+            rome.replace('"', "'"),
         ]
     };
     for first in firsts(BARE_CALL) {
