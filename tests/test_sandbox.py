@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from harness import ENVIRONMENT, PATIENCE, RELAY, Swarm, reference, request, until
-from talker import CALL, END, LONG_TOKENS, write_talker
+from talker import END, LONG_TOKENS, write_talker
 from test_limits import HELLO, form, refusal
 
 TREES = "{% set n = namespace(a=[1], b=[1]) %}{% for _ in range(60) %}{% set n.a = [n.a, n.a] %}{% set n.b = [n.b, n.b] %}{% endfor %}"
@@ -342,21 +342,6 @@ def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_
 
 
 NUMBER = 94001118992231974228490
-
-
-@pytest.mark.parametrize("path, stream", [("v1/messages", False), ("api/chat", False), ("api/chat", True)])
-def test_a_long_integer_in_a_call_is_never_rounded(talker, path, stream):
-    # The model calls, writes nines until the penalty outweighs their bias, and ends its turn.
-    schema = {"type": "object", "properties": {"id": {"type": "integer"}}, "required": ["id"]}
-    settings = {"logit_bias": {ord("9"): 100, END: 55, CALL: 60}, "frequency_penalty": 2, "temperature": 0, "seed": 1, "max_tokens": 200}
-    if path == "v1/messages":
-        tools = {"tools": [{"name": "f", "input_schema": schema, "strict": True}]}
-    else:
-        tools = {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}]}
-    body = {"messages": HELLO, "stream": stream, "parallel_tool_calls": False, **tools, **settings}
-    answer = json.loads(request(f"{talker.url}/{path}", "POST", body).read().splitlines()[-1])
-    arguments = answer["content"][-1]["input"] if path == "v1/messages" else answer["message"]["tool_calls"][0]["function"]["arguments"]
-    assert isinstance(arguments["id"], int) and abs(arguments["id"]) > 2**64
 
 
 def test_a_long_integer_in_the_history_is_never_rounded(talker):

@@ -11,6 +11,7 @@ from relay_chain import Client, OverruledWarning
 
 NUMBER, INTEGER, SHARE = {"type": "number"}, {"type": "integer"}, {"type": "number", "minimum": 0, "maximum": 1}
 HELLO = [{"role": "user", "content": "Hello"}]
+LONG = 94001118992231974228490
 # What the scripted model wants to write, by what it is asked. Off its script it prefers a brace.
 SCRIPTS = {
     "fraction": ['{"n": ', "2.5", "}"],
@@ -18,6 +19,7 @@ SCRIPTS = {
     "millions": ['{"n": 3.5', "e6", "\n}"],
     "unit": ['{"n": 1.12', "e", "V}"],
     "call": ['<tool_call>\n{"name": "f", "arguments": ', '{"n": 2.50', "  }", "}\n</tool_call>"],
+    "long": ['<tool_call>\n{"name": "f", "arguments": {"n": ', str(LONG), "}}\n</tool_call>"],
 }
 STEADY = {"temperature": 0, "max_tokens": 50, "logit_bias": {ord("}"): 1}}
 
@@ -65,6 +67,18 @@ def test_so_does_one_in_a_call(counter, strict):
     tools = [{"type": "function", "function": {"name": "f", "parameters": with_field(INTEGER), "strict": strict}}]
     [choice] = json.load(counter.post("chat/completions", messages=asking("call"), tools=tools, **STEADY))["choices"]
     assert choice["message"]["tool_calls"][0]["function"]["arguments"] == '{"n": 2.0  }' and choice["overruled_tokens"][0] == 2
+
+
+@pytest.mark.parametrize("path, stream", [("v1/messages", False), ("api/chat", False), ("api/chat", True)])
+def test_a_long_integer_in_a_call_is_never_rounded(counter, path, stream):
+    if path == "v1/messages":
+        tool = {"name": "f", "input_schema": with_field(INTEGER), "strict": True}
+    else:
+        tool = {"type": "function", "function": {"name": "f", "parameters": with_field(INTEGER)}}
+    body = {"messages": asking("long"), "stream": stream, "tools": [tool], **STEADY}
+    answer = json.loads(request(f"{counter.url}/{path}", "POST", body).read().splitlines()[-1])
+    arguments = answer["content"][-1]["input"] if path == "v1/messages" else answer["message"]["tool_calls"][0]["function"]["arguments"]
+    assert isinstance(arguments["n"], int) and arguments["n"] == LONG
 
 
 def every_api(number, script):

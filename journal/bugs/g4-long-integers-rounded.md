@@ -10,7 +10,7 @@ Prompts also had `1e-7` where transformers has `1e-07`.
 **Fix.** Arguments stay text all the way. `chat/json.rs` quotes those that come as objects before a request is parsed, writes them into answers as raw JSON, and gives
 templates values that keep any number which a float would change. serde_json's `arbitrary_precision` was no option, as it breaks floats in every untagged enum of the workspace.
 
-**Test.** `test_a_long_integer_in_a_call_is_never_rounded` and `test_a_long_integer_in_the_history_is_never_rounded` in `tests/test_sandbox.py`;
+**Test.** `test_a_long_integer_in_a_call_is_never_rounded` in `tests/test_steered_numbers.py`, and `test_a_long_integer_in_the_history_is_never_rounded` in `tests/test_sandbox.py`;
 `a_calls_numbers_reach_the_prompt_as_they_were_written` in `crates/model/src/chat/layout.rs`.
 
 **Attacked.** Numbers were still rounded in tools' schemas, in a template's variables, and in arguments that came to `/v1/responses` as an object: see `chat-schema-numbers-rounded.md`.
