@@ -40,6 +40,11 @@ impl Settings<'_> {
                 self.expect("rotary_dim", width).map(|()| width)?
             }
         };
+        self.rope_on_first(width, head_width, pairing)
+    }
+
+    /// RoPE for the first `width` dimensions of a head of `head_width`.
+    pub fn rope_on_first(&self, width: usize, head_width: usize, pairing: Pairing) -> Result<Rope, String> {
         Ok(Rope {
             unturned: head_width.saturating_sub(width),
             ..self.rope_over(width, pairing, Ramp::USUAL)?
@@ -47,11 +52,7 @@ impl Settings<'_> {
     }
 
     fn rope_over(&self, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
-        /// Far more than any model turns. A stranger's setting must not size an allocation.
-        const MOST_WIDTH: usize = 4096;
-        if width > MOST_WIDTH {
-            return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
-        }
+        check_width(width)?;
         self.expect("qk_rope_head_dim", width)?;
         let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
         let mut rope = Rope::plain(theta, width, pairing);
@@ -78,6 +79,23 @@ impl Settings<'_> {
             return Err("its RoPE settings give no finite frequencies".into());
         }
         Ok(rope)
+    }
+
+    /// The most positions of a session. Qwen's model cards add YaRN and leave `max_position_embeddings` as it was, so a stretch
+    /// of a known length counts too. Llama 3's factor is no such stretch, and a linear one may be in that setting already.
+    pub fn context(&self) -> Result<u32, String> {
+        let stated = self.count("max_position_embeddings")?.try_into().unwrap_or(u32::MAX);
+        let original = match self.optional::<String>("rope.rope_type").as_deref() {
+            Some("yarn") => self.yarn_original_context()?,
+            Some("linear") => self.optional("rope.original_max_position_embeddings").unwrap_or(0.0),
+            _ => return Ok(stated),
+        };
+        Ok(stated.max((original * self.nonzero("rope.factor").unwrap_or(1.0)) as u32))
+    }
+
+    fn yarn_original_context(&self) -> Result<f32, String> {
+        let stated = self.count("max_position_embeddings")? as f32;
+        Ok(self.optional("rope.original_max_position_embeddings").unwrap_or(stated))
     }
 
     /// What YaRN multiplies the turned dimensions by.
@@ -112,7 +130,7 @@ impl Settings<'_> {
     /// Like Llama 3's, but the blend is linear in the pair's index.
     fn yarn_divisors(&self, theta: f32, width: usize, ramp: Ramp) -> Result<Vec<f32>, String> {
         let factor = self.required("rope.factor")?;
-        let context: f32 = self.required("rope.original_max_position_embeddings")?;
+        let context = self.yarn_original_context()?;
         let pair_with =
             |turns: f32| width as f32 * libm::logf(context / (turns * TAU)) / (2.0 * libm::logf(theta));
         let low = pair_with(self.nonzero("rope.beta_fast").unwrap_or(ramp.beta_fast));
@@ -123,6 +141,16 @@ impl Settings<'_> {
         let kept = |pair: usize| 1.0 - (pair as f32 - low) / (high - low).max(1e-3);
         Ok((0..width / 2).map(|pair| blend(factor, kept(pair))).collect())
     }
+}
+
+/// A stranger's setting must not size an allocation.
+pub fn check_width(width: usize) -> Result<(), String> {
+    /// Far more than any model turns.
+    const MOST_WIDTH: usize = 4096;
+    if width > MOST_WIDTH {
+        return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
+    }
+    Ok(())
 }
 
 /// How much YaRN amplifies queries and keys, to keep attention as sharp over a context `factor` times as long.

@@ -4,13 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use relay_model::{PAGE_POSITIONS, question};
-use xxhash_rust::xxh3::xxh3_64;
+pub(super) use crate::known_answer::POSITIONS;
+use crate::{challenge, known_answer, *};
 
-use crate::{challenge, *};
-
-/// The second position attends to the first, so every weight has a part in the answer.
-pub(super) const POSITIONS: u32 = 2;
 /// One run answers all who have asked. The rest after it is this many times its own length, at least.
 const REST_PER_RUN: u32 = 9;
 /// An unasked run is followed by a rest this many times its length, at least.
@@ -81,9 +77,9 @@ impl SelfTest {
             || now >= if self.waiting.is_empty() { self.measure_at } else { self.rested }
     }
 
-    /// The jobs of a run, in a KV cache with `room` for so many positions. Each block has its own, so that any two holders can be
+    /// The jobs of a run, in a KV cache with so many `free_pages`. Each block has its own, so that any two holders can be
     /// compared wherever they overlap. The answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
-    pub fn start(&mut self, now: Time, span: Span, width: usize, room: u32) -> Vec<Job> {
+    pub fn start(&mut self, now: Time, span: Span, width: usize, free_pages: u32) -> Vec<Job> {
         let count = POSITIONS as usize * width;
         let job = |nth: u8, block: u16, values| {
             Job::new(Slot::of_self_test(nth, block), Span::new(block, block + 1), 0, POSITIONS, values)
@@ -91,19 +87,15 @@ impl SelfTest {
         let is_of_challenges = self.are_challenges_due(now);
         let (askers, mut jobs);
         if is_of_challenges {
-            askers = self.take_challenges((room / PAGE_POSITIONS).clamp(1, CHALLENGES_PER_RUN));
+            askers = self.take_challenges(free_pages.clamp(1, CHALLENGES_PER_RUN));
             jobs = Vec::new();
             for (nth, (&asker, &stamp)) in (0..).zip(&askers) {
                 let input = challenge::input(asker, stamp, count);
                 jobs.extend(span.blocks().map(|block| job(nth, block, input.clone())));
             }
         } else {
-            let input = |block| match block {
-                0 => (0..POSITIONS).map(|token| token as f32).collect(),
-                _ => question(count).collect(),
-            };
             askers = std::mem::take(&mut self.waiting);
-            jobs = span.blocks().map(|block| job(0, block, input(block))).collect();
+            jobs = span.blocks().map(|block| job(0, block, known_answer::input(block, width))).collect();
         }
         self.running = Some(Run { askers, is_of_challenges, began: now });
         jobs
@@ -122,7 +114,7 @@ impl SelfTest {
             false => (&mut self.rested, 1),
         };
         *rested = now + SELF_TEST_REST.max(took * REST_PER_RUN);
-        let hashes: Vec<u64> = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
+        let hashes: Vec<u64> = jobs.iter().map(|job| known_answer::answer(&job.values)).collect();
         let answers = |((asker, stamp), hashes): (_, &[u64])| {
             (asker, Message::Answers { stamp, first: jobs[0].span.start, hashes: hashes.to_vec() })
         };

@@ -112,8 +112,151 @@ fn qwen3_5_397b() {
         "num_experts": 512, "num_experts_per_tok": 10, "moe_intermediate_size": 1024, "shared_expert_intermediate_size": 1024,
     });
     let config = published(std::slice::from_ref(&own)).unwrap();
-    let bytes = |block: usize| config.layers[block].attention.position_bytes(config.width, Precision::Half);
-    assert_eq!((billions(&config), bytes(0), bytes(3)), (394, 39_104, 2048));
+    let cost = |block: usize| config.layers[block].attention.cache_cost(config.width, Precision::Half);
+    let kept = cost(0).recurrence().map(|it| it.kept);
+    assert_eq!((billions(&config), kept, cost(3)), (394, Some(2_146_304), crate::CacheCost::Position(2048)));
     assert_eq!(published(&[own.clone(), json!({"layer_types": "absent"})]), Ok(config));
     assert_names(published(&[own, json!({"output_gate_type": "sigmoid"})]), "output_gate_type");
+}
+
+#[test]
+fn the_caches_of_qwen3_5_27b_take_24_gb_for_131_072_positions() {
+    let own = json!({
+        "model_type": "qwen3_5_text", "num_hidden_layers": 64, "hidden_size": 5120, "intermediate_size": 17_408,
+        "max_position_embeddings": 262_144, "full_attention_interval": 4, "rope_theta": 1e7, "partial_rotary_factor": 0.25,
+        "num_attention_heads": 24, "num_key_value_heads": 4, "head_dim": 256, "linear_conv_kernel_dim": 4,
+        "linear_num_key_heads": 16, "linear_num_value_heads": 48, "linear_key_head_dim": 128, "linear_value_head_dim": 128,
+    });
+    let config = published(&[own]).unwrap();
+    let costs = crate::CacheCost::of_blocks(&config, Precision::Half);
+    assert_eq!(costs.map(|cost| cost.bytes(131_072, 147_456)).sum::<u64>().div_ceil(1_000_000_000), 24);
+}
+
+fn gemma_4_26b() -> Value {
+    let types = Vec::from_iter(
+        (1..=30).map(|block| if block % 6 == 0 { "full_attention" } else { "sliding_attention" }),
+    );
+    let rope = json!({
+        "full_attention": {"rope_type": "proportional", "rope_theta": 1e6, "partial_rotary_factor": 0.25},
+        "sliding_attention": {"rope_type": "default", "rope_theta": 1e4},
+    });
+    json!({
+        "model_type": "gemma4_text", "num_hidden_layers": 30, "hidden_size": 2816, "max_position_embeddings": 262_144,
+        "layer_types": types, "sliding_window": 1024, "rope_parameters": rope, "use_bidirectional_attention": "vision",
+        "num_attention_heads": 16, "num_key_value_heads": 8, "head_dim": 256, "attention_bias": false,
+        "num_global_key_value_heads": 2, "global_head_dim": 512, "attention_k_eq_v": true,
+        "hidden_activation": "gelu_pytorch_tanh", "intermediate_size": 2112, "final_logit_softcapping": 30.0,
+        "enable_moe_block": true, "num_experts": 128, "top_k_experts": 8, "moe_intermediate_size": 704,
+        "hidden_size_per_layer_input": 0, "vocab_size_per_layer_input": 262_144, "num_kv_shared_layers": 0, "use_double_wide_mlp": false,
+    })
+}
+
+#[test]
+fn gemma_4_26b_as_published_and_as_transformers_saves_it() {
+    let config = published(&[gemma_4_26b()]).unwrap();
+    let turning = config.rope.frequencies.iter().filter(|&&frequency| frequency > 0.0).count();
+    assert_eq!((billions(&config), config.rope.width(), turning), (24, 512, 64));
+    let own = ["05", "11", "17", "23", "29"]
+        .map(|block| (block, json!({"head_dim": 512, "num_key_value_heads": 2})));
+    let saved = json!({"per_layer_config": Value::from_iter(own), "global_head_dim": "absent", "num_global_key_value_heads": "absent"});
+    assert_eq!(published(&[gemma_4_26b(), saved]).as_ref(), Ok(&config));
+    assert_eq!(
+        published(&[gemma_4_26b(), json!({"layer_types": "absent", "rope_parameters": "absent"})]),
+        Ok(config)
+    );
+}
+
+#[test]
+fn gemma_4_but_not_its_variants_whose_blocks_need_more_than_a_row() {
+    for (key, value) in [
+        ("hidden_size_per_layer_input", json!(256)),
+        ("hidden_size_per_layer_input", json!("absent")),
+        ("num_kv_shared_layers", json!(18)),
+        ("use_bidirectional_attention", json!("all")),
+        ("attention_bias", json!(true)),
+        ("attn_logit_softcapping", json!(50)),
+        ("final_logit_softcapping", json!(0)),
+        ("rope_theta", json!(5)),
+        ("layer_types", json!(vec!["sliding_attention"; 30])),
+        ("per_layer_config", json!({"05": {"sliding_window": 9}})),
+    ] {
+        assert_names(published(&[gemma_4_26b(), json!({key: value})]), key);
+    }
+}
+
+#[test]
+fn muse_glimmer_30b() {
+    let (types, thetas) = (
+        ["sliding_attention", "sliding_attention", "sliding_attention", "full_attention"],
+        [5e5, 5e5, 5e5, 0.0],
+    );
+    let own = json!({
+        "model_type": "muse_glimmer_text", "num_hidden_layers": 52, "hidden_size": 6656, "max_position_embeddings": 131_072,
+        "num_attention_heads": 32, "num_key_value_heads": 2, "head_dim": 128, "intermediate_size": 19_968, "hidden_activation": "silu",
+        "layer_types": types.repeat(13), "layer_rope_theta": thetas.repeat(13), "rope_parameters": {"rope_type": "default", "rope_theta": 5e5},
+        "sliding_window": 2048, "qk_scale_factor": 3.87, "post_norm_eps": 1e-8, "final_logit_softcapping": 20.0,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    let pairs = |block: usize| config.rope_of(&config.layers[block].attention).frequencies.len();
+    assert_eq!((billions(&config), pairs(2), pairs(3)), (25, 64, 0));
+    assert_eq!(
+        published(&[own.clone(), json!({"layer_types": "absent", "layer_rope_theta": "absent"})]),
+        Ok(config)
+    );
+    for (key, value) in [
+        ("layer_rope_theta", json!(vec![5e5; 52])),
+        ("layer_rope_theta", json!([1e4, 5e5, 5e5, 0.0].repeat(13))),
+        ("layer_types", json!(types)),
+        ("sliding_window", json!(null)),
+        ("attention_bias", json!(true)),
+        ("hidden_activation", json!("gelu")),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+}
+
+#[test]
+fn minimax_m3() {
+    let later = Vec::from_iter((0..60).map(|block| u8::from(block >= 3)));
+    let sparse = json!({
+        "use_sparse_attention": true, "sparse_attention_freq": later, "sparse_disable_index_value": later, "sparse_score_type": "max",
+        "sparse_num_index_heads": 4, "sparse_index_dim": 128, "sparse_block_size": 128, "sparse_topk_blocks": 16,
+        "sparse_init_block": 0, "sparse_local_block": 1,
+    });
+    let own = json!({
+        "model_type": "minimax_m3", "auto_map": {"AutoConfig": "its own"}, "sparse_attention_config": sparse,
+        "num_hidden_layers": 60, "hidden_size": 6144, "max_position_embeddings": 1_048_576, "use_gemma_norm": true,
+        "num_attention_heads": 64, "num_key_value_heads": 4, "head_dim": 128, "use_qk_norm": true, "qk_norm_type": "per_head",
+        "rope_theta": 5_000_000, "rotary_dim": 64, "partial_rotary_factor": 0.5, "attention_output_gate": false,
+        "hidden_act": "swigluoai", "swiglu_alpha": 1.702, "swiglu_limit": 7.0, "moe_layer_freq": later,
+        "intermediate_size": 3072, "dense_intermediate_size": 12_288, "shared_intermediate_size": 3072, "n_shared_experts": 1,
+        "num_local_experts": 128, "num_experts_per_tok": 4, "scoring_func": "sigmoid", "use_routing_bias": true,
+        "routed_scaling_factor": 2.0, "num_mtp_modules": 7, "num_nextn_predict_layers": 1,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    let indexers = config.layers.iter().filter(|layer| layer.attention.has_indexer()).count();
+    assert_eq!((billions(&config), indexers, config.rope.unturned), (423, 57, 64));
+    for (key, value) in [
+        ("sparse_score_type", json!("mean")),
+        ("sparse_init_block", json!(1)),
+        ("sparse_local_block", json!(0)),
+        ("sparse_num_index_heads", json!(1)),
+        ("sparse_disable_index_value", json!(vec![0; 60])),
+        ("sparse_attention_freq", json!([1])),
+        ("use_sparse_attention", json!(false)),
+        ("sparse_unheard_of", json!(1)),
+    ] {
+        let changed = json!({"sparse_attention_config": joined(&[sparse.clone(), json!({key: value})])});
+        assert_names(published(&[own.clone(), changed]), key);
+    }
+    for (key, value) in [
+        ("rotary_dim", json!(32)),
+        ("hidden_act", json!("gelu")),
+        ("use_gemma_norm", json!(false)),
+        ("attention_output_gate", json!(true)),
+        ("first_k_dense_replace", json!(1)),
+        ("index_topk_blocks", json!(8)),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
 }

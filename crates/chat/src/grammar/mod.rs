@@ -1,0 +1,315 @@
+//! Constrained sampling: which tokens keep an answer within a JSON schema, or a tool call well formed.
+//!
+//! The `llguidance` crate compiles a grammar and computes the mask of allowed tokens. The mask is a function of the
+//! request and the tokens so far, so a constrained session is as repeatable as any other.
+
+mod any_order;
+mod begun;
+mod custom;
+mod drafts;
+mod formats;
+mod lark;
+mod listed;
+mod matchers;
+mod nested;
+mod numbers;
+mod objects;
+mod overrule;
+mod pool;
+mod schema_limits;
+mod strings;
+mod tagged;
+mod terminal;
+#[cfg(test)]
+mod tests;
+mod turn;
+
+pub use self::custom::LarkGrammar;
+pub(crate) use self::drafts::DraftGrammar;
+pub use self::lark::GrammarError;
+use self::lark::{Markup, error};
+pub(crate) use self::matchers::Matchers;
+use self::matchers::{Reply, Request};
+use self::objects::{PUNCTUATION, Writer};
+pub(crate) use self::overrule::number_start;
+pub use self::overrule::{Amendment, ForbiddenNumber};
+use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
+use self::turn::Ending;
+use crate::chat::parameter::Parameters;
+use crate::chat::{ArgumentTags, Nesting};
+use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use indexmap::IndexSet;
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+/// Enough for the deepest schema within `schema_limits`. It is only address space until a schema goes that deep.
+const COMPILER_STACK_BYTES: usize = 256 << 20;
+/// How many levels of values a schema binds. The first bounds the stack, and each other is tried if the rules are still too large.
+const LEVELS: [usize; 4] = [200, 4, 2, 1];
+
+/// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
+pub struct GrammarCompiler {
+    model: Arc<Model>,
+    pool: Pool,
+    /// Tokens such as `<|im_start|>`, each with its spelling. The end tokens are not among them.
+    control_tokens: OnceLock<Vec<(u32, String)>>,
+}
+
+/// What the rest of one answer may be.
+pub struct Grammar {
+    compiled: Arc<Compiled>,
+    matcher: Handle,
+    /// The answer so far, as the matcher has taken it.
+    tokens: Vec<u32>,
+    /// How many of them spell what the caller has written.
+    begun: usize,
+}
+
+/// What all answers to one request share.
+struct Compiled {
+    model: Arc<Model>,
+    tenant: Tenant,
+    lark: String,
+    /// The matcher of which each answer gets a copy.
+    original: Handle,
+    /// What to blame if a matcher fails.
+    field: &'static str,
+    /// Control tokens that are no part of the answer's markup.
+    banned: Vec<u32>,
+    end_tokens: Vec<u32>,
+}
+
+/// The making of one request's grammar.
+struct Compilation<'a> {
+    compiler: &'a GrammarCompiler,
+    tenant: Tenant,
+    /// The whole did not compile, so each schema's rules are first compiled alone.
+    tries_each_schema: bool,
+}
+
+impl GrammarCompiler {
+    /// Costs nothing until it is used.
+    pub fn new(model: Arc<Model>) -> GrammarCompiler {
+        GrammarCompiler { pool: Pool::new(&model), model, control_tokens: OnceLock::new() }
+    }
+
+    /// The grammar of the answer to `chat`, which is written in `format`. `None` if any answer will do.
+    pub fn compile(&self, chat: &Chat, format: &AnswerFormat) -> Result<Option<Grammar>, GrammarError> {
+        let tools: Vec<_> = chat.callable_tools().collect();
+        if tools.is_empty() && chat.must_call() {
+            return Err(error("tool_choice", "it asks for a tool that is not among `tools`"));
+        }
+        if tools.is_empty() && chat.response_format == ResponseFormat::Text && !chat.must_not_call() {
+            return Ok(None);
+        }
+        let compilation = Compilation { compiler: self, tenant: self.pool.admit(), tries_each_schema: false };
+        thread::scope(|scope| {
+            let builder = thread::Builder::new().stack_size(COMPILER_STACK_BYTES);
+            match builder
+                .spawn_scoped(scope, || compilation.build(chat, format, &tools))
+                .map(|thread| thread.join())
+            {
+                Ok(Ok(grammar)) => grammar.map(Some),
+                _ => Err(error(
+                    if tools.is_empty() { "response_format" } else { "tools" },
+                    "it cannot be compiled",
+                )),
+            }
+        })
+    }
+
+    fn control_tokens(&self) -> &[(u32, String)] {
+        self.control_tokens.get_or_init(|| {
+            let (model, ends) = (&self.model, BTreeSet::from_iter(&self.model.info().end_tokens));
+            let is_control = |token: &u32| !ends.contains(token) && model.token_bytes(*token).is_empty();
+            let spelt = |token| (token, String::from_utf8_lossy(&model.token_spelling(token)).into());
+            (0..model.info().vocabulary).filter(is_control).map(spelt).collect()
+        })
+    }
+}
+
+impl Compilation<'_> {
+    fn build(mut self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+        let end_tokens = self.compiler.model.info().end_tokens.clone();
+        let mut lark = self.lark(chat, format, tools)?;
+        let field = if tools.is_empty() { "response_format" } else { "tools" };
+        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
+        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
+        if self.tenant.compile(Some(&original), &lark).is_err() {
+            self.tries_each_schema = true;
+            lark = self.lark(chat, format, tools)?;
+            self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
+        }
+        let matcher = self.tenant.new_handle();
+        let compiled = Compiled {
+            model: self.compiler.model.clone(),
+            tenant: self.tenant,
+            lark,
+            original,
+            field,
+            banned,
+            end_tokens,
+        };
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+            .after(&format.begun_json)
+    }
+
+    fn lark(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<String, GrammarError> {
+        let json = match &chat.response_format {
+            ResponseFormat::Text => None,
+            ResponseFormat::Json(schema) => Some(
+                self.rules("json", schema.clone(), true, None, None)
+                    .map_err(|problem| error("response_format", problem))?,
+            ),
+        };
+        // A model with no end token could never say that it has made its last call.
+        let may_repeat = chat.parallel_tool_calls
+            && !matches!(chat.tool_choice, ToolChoice::Named(_))
+            && !self.compiler.model.info().end_tokens.is_empty();
+        let names = tools.iter().map(|tool| tool.name.clone()).collect();
+        let ending = Ending { is_json: json.is_some(), tools: names, may_repeat };
+        let markers = self.compiler.model.markers();
+        let mut lark =
+            turn::rules(chat, format, &ending, Markup(markers))? + PUNCTUATION + &json.unwrap_or_default();
+        let tags = format
+            .calls
+            .as_ref()
+            .and_then(|calls| calls.tags.as_ref())
+            .map(|tags| Markup(markers).tags(tags));
+        let nesting =
+            format.calls.as_ref().and_then(|calls| Some(Markup(markers).nesting(calls.nesting.as_ref()?)));
+        for (index, tool) in tools.iter().enumerate() {
+            let (name, schema) = (format!("arguments_{index}"), Parameters(&tool.parameters).closed());
+            lark += &self
+                .rules(&name, schema, tool.strict, tags.as_ref(), nesting.as_ref())
+                .map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))?;
+        }
+        // Several schemas may define the same terminal.
+        Ok(lark.split_inclusive('\n').collect::<IndexSet<_>>().into_iter().collect())
+    }
+
+    /// Defines `name` as JSON that follows `schema`, or as such arguments in `tags` or `nesting`. Unless `is_strict`, keywords that cannot be
+    /// enforced are skipped. Where the rules would be too large they allow more, and never less.
+    fn rules(
+        &self,
+        name: &str,
+        mut schema: Value,
+        is_strict: bool,
+        tags: Option<&ArgumentTags>,
+        nesting: Option<&Nesting>,
+    ) -> Result<String, String> {
+        let refusal = |problem: String| format!("the schema cannot be enforced: {problem}");
+        let is_exact = schema_limits::check_written(&mut schema);
+        if is_strict {
+            // The library knows each keyword that no grammar enforces, and shows that no value follows two choices of a `oneOf`.
+            is_exact
+                .and_then(|()| schema_limits::check(&schema))
+                .and_then(|()| {
+                    self.tenant.compile(None, &format!("start: {}", lark::library_json(schema.clone())))
+                })
+                .map_err(refusal)?;
+        }
+        listed::describe(&mut schema);
+        // `None` if no value follows the schema.
+        let define = |schema: &Value, levels| {
+            let mut writer = Writer::new(schema, name, is_strict, levels);
+            writer.nesting = nesting;
+            let body = match (tags, nesting) {
+                (Some(tags), _) => tagged::arguments(&mut writer, tags),
+                (_, Some(nesting)) => nested::arguments(&mut writer, nesting),
+                _ => writer.value(vec![schema]),
+            };
+            let Some(body) = body.map_err(|_| "it is too large")? else { return Ok(None) };
+            let rules = format!("{name}: {body}\n{}", writer.rules);
+            if self.tries_each_schema {
+                self.tenant.compile(None, &format!("start: {name}\n{rules}{PUNCTUATION}"))?;
+            }
+            Ok(Some(rules))
+        };
+        let rules = match LEVELS.into_iter().find_map(|levels| define(&schema, levels).ok()) {
+            Some(rules) if is_strict || rules.is_some() => Ok(rules),
+            _ if tags.is_some() => define(&Parameters(&schema).outline(), 1),
+            _ => define(&json!({"type": schema["type"]}), 1),
+        };
+        rules.and_then(|rules| rules.ok_or("no value that follows it can be written".into())).map_err(refusal)
+    }
+}
+
+impl Grammar {
+    /// Whether each token of a vocabulary of this size may come next.
+    pub(crate) fn allowed(&mut self, vocabulary: u32) -> Result<Vec<bool>, GrammarError> {
+        let has = self.mask()?;
+        let mut allowed: Vec<bool> = (0..vocabulary).map(&has).collect();
+        self.compiled.banned.iter().for_each(|&token| allowed[token as usize] = false);
+        for &token in self.compiled.end_tokens.iter().filter(|&&token| token < vocabulary) {
+            allowed[token as usize] = has(vocabulary);
+        }
+        Ok(allowed)
+    }
+
+    /// Takes the next token, and says whether the answer is complete with it.
+    pub(crate) fn advance(&mut self, token: u32) -> Result<bool, GrammarError> {
+        if self.compiled.end_tokens.contains(&token) {
+            return Ok(true);
+        }
+        let reply = self.step(|id| Request::Consume(id, vec![token]))?;
+        self.tokens.push(token);
+        Ok(matches!(reply, Reply::Consumed { is_complete: true }))
+    }
+
+    pub(crate) fn stuck(&self, problem: impl ToString) -> GrammarError {
+        error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
+    }
+
+    /// Says of each of the matcher's tokens whether it may come next.
+    fn mask(&self) -> Result<impl Fn(u32) -> bool + use<>, GrammarError> {
+        let Reply::Mask(mask) = self.step(Request::Mask)? else { return Err(self.stuck("it has no mask")) };
+        Ok(move |token: u32| mask.get(token as usize / 32).is_some_and(|bits| bits >> (token % 32) & 1 == 1))
+    }
+
+    /// Any tokens that spell `text`.
+    fn spell(&self, text: &str) -> Result<Vec<u32>, GrammarError> {
+        match self.step(|_| Request::Spell(text.into()))? {
+            Reply::Tokens(tokens) => Ok(tokens),
+            _ => Err(self.stuck("it has no tokens")),
+        }
+    }
+
+    /// Takes back all but the first `kept` tokens.
+    fn rewind(&mut self, kept: usize) -> Result<(), GrammarError> {
+        if kept < self.tokens.len() {
+            self.step(|id| Request::Rollback(id, self.tokens.len() - kept))?;
+            self.tokens.truncate(kept);
+        }
+        Ok(())
+    }
+
+    fn consume(&mut self, tokens: &[u32]) -> Result<(), GrammarError> {
+        for piece in tokens.chunks(TOKENS_PER_PIECE) {
+            self.step(|id| Request::Consume(id, piece.into()))?;
+            self.tokens.extend(piece);
+        }
+        Ok(())
+    }
+
+    fn step(&self, request: impl Fn(u64) -> Request) -> Result<Reply, GrammarError> {
+        let Compiled { tenant, lark, original, .. } = &*self.compiled;
+        let recipe = Recipe { lark, grammar: original, answer: &self.matcher, tokens: &self.tokens };
+        tenant.step(&recipe, request).map_err(|problem| self.stuck(problem))
+    }
+}
+
+/// For another answer to the same request. Its matcher is made at its first step.
+impl Clone for Grammar {
+    fn clone(&self) -> Grammar {
+        let matcher = self.compiled.tenant.new_handle();
+        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
+    }
+}
+
+/// The library goes on to quote the whole grammar.
+fn first_line(problem: impl ToString) -> String {
+    problem.to_string().lines().next().unwrap_or_default().chars().take(300).collect()
+}
