@@ -82,6 +82,7 @@ Read these first, in this order.
 | [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
 | [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
+| [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
