@@ -108,6 +108,7 @@ Read these first, in this order.
 | [cold-steps](cold-steps.md) | huge pages for KV caches, and kernels that fetch ahead for each other |
 | [codebooks](codebooks.md) | IQ2 and IQ3 stay as small as their files, and are looked up at each multiplication |
 | [gpu](gpu.md) | embedded PTX with the bits of the CPU, a span to a call, and an interpreter in place of the driver for tests |
+| [gpu-latency](gpu-latency.md) | routers, long contexts and products fetch ahead, and experts share a read among up to 32 rows |
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |

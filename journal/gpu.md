@@ -71,7 +71,7 @@ That would take about 7 ms off one stream's token, and 3 ms off a step of 32. It
 Prefetching into the second-level cache gained no more, and capping the registers mostly lost.
 
 The kernels have since been
-[rewritten for two back ends](vulkan.md) with the same algorithms and tilings, and have not been timed again, since no GPU could be had. `blocks_of_real_sizes` in the crate's tests is the benchmark.
+[rewritten for two back ends](vulkan.md) with the same algorithms and tilings, and have not been timed again, since no GPU could be had. [A later entry](gpu-latency.md) has their times.
 By ptxas for an H200, the products kept about their registers, but `values_4` went from 78 to 128, `values_2` from 70 to 96, and `normalise` from 32 to 45.
 
 What to time next, by counting and not by measuring:

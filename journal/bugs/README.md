@@ -64,7 +64,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 618
+## Fixed: 620
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -292,6 +292,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
+- [The GPU's tests failed on a machine with CUDA and no lavapipe](gpu-tests-on-cuda-needed-lavapipe.md)
 - [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)
 - [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
 - [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)

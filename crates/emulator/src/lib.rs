@@ -1,7 +1,8 @@
 //! A stand-in for NVIDIA's driver, so that tests run the binary and the PTX that are shipped, on a machine with no GPU.
 //!
 //! It interprets PTX a warp at a time, and is stricter than a GPU. It checks the bounds and the alignment of every access, and
-//! fills fresh memory with NaNs. It knows no float arithmetic but IEEE's, rounded to nearest: it refuses approximations, flushed
+//! fills fresh memory with NaNs, as it does the place of a copy that has not been awaited.
+//! It knows no float arithmetic but IEEE's, rounded to nearest: it refuses approximations, flushed
 //! subnormals, and a `mul` or an `add` that a driver would be free to fuse. It knows nothing of a driver's compiler, or of time.
 //!
 //! To use it, link [`library`] as `libcuda.so.1` in a folder on `LD_LIBRARY_PATH`. It reads two variables:
@@ -12,6 +13,7 @@
 //!   device has the fault.
 
 mod arithmetic;
+mod copies;
 mod driver;
 mod memory;
 mod ptx;

@@ -45,7 +45,7 @@ impl Engine {
 
     /// The most memory that it takes, beside weights and the KV pages in use.
     pub fn working_bytes(&self) -> usize {
-        let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS);
+        let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS, None);
         let [of_blocks, of_head] =
             [of_blocks, self.head_sizes(HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
         let of_attention = MOST_SCORE_BYTES
@@ -115,7 +115,8 @@ impl Engine {
             }
         }
 
-        let sizes = self.sizes(blocks.iter().map(|block| &block.config), rows.len() / self.config.width);
+        let sizes =
+            self.sizes(blocks.iter().map(|block| &block.config), rows.len() / self.config.width, tiling);
         let pass = self.begin(scratch, sizes, &rows, tiling)?;
         let tables =
             Tables::new(&pass, attention_scratch, (&self.config, self.geometry), &positions, &pages)?;
@@ -153,7 +154,12 @@ impl Engine {
         })
     }
 
-    fn sizes<'a>(&self, layers: impl Iterator<Item = &'a LayerConfig>, rows: usize) -> Sizes {
+    fn sizes<'a>(
+        &self,
+        layers: impl Iterator<Item = &'a LayerConfig>,
+        rows: usize,
+        tiling: Option<Tiling>,
+    ) -> Sizes {
         let width = self.config.width;
         layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
             Network::sizes(
@@ -161,6 +167,7 @@ impl Engine {
                 Attention::sizes(&layer.attention, sizes, rows, width),
                 rows,
                 width,
+                tiling,
             )
         })
     }

@@ -203,7 +203,12 @@ mod tests {
     /// What a driver that gets everything wrong would be left with. Lavapipe itself may need less.
     #[test]
     fn floats_made_of_integers_are_exact() {
-        let vulkan = Vulkan::open(true, 0).unwrap();
+        let software = match std::env::var("RELAY_TEST_GPU").as_deref() {
+            // Such a machine need have no Vulkan.
+            Ok("cuda") => return,
+            chosen => chosen != Ok("vulkan"),
+        };
+        let vulkan = Vulkan::open(software, 0).unwrap();
         let cases = Vec::from_iter((1 << 20..2 << 20).map(probe::operands));
         assert_eq!(probe::fault(&vulkan, Trust::default(), &cases).unwrap(), None);
     }
