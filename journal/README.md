@@ -73,6 +73,7 @@ Read these first, in this order.
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
+| [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
 
@@ -81,6 +82,7 @@ Read these first, in this order.
 | [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
 | [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
+| [true answers](true-answers.md) | who decides between two holders that differ |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
@@ -150,6 +152,7 @@ Read these first, in this order.
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
 | [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
+| [landing](landing.md) | a queue that halves its way to a culprit; the tests on real clocks get cores of their own |
 
 ## Records
 

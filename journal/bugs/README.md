@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 59
+## Open: 60
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -34,7 +34,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [K20. A dispute that nobody can decide is still replayed, and may be called a repair](k20-an-undecided-dispute-is-replayed.md)
+- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
 - [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
@@ -61,10 +61,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
+- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 620
+## Fixed: 630
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -76,6 +77,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A newcomer that had waited beyond a cut went first at the heal](admission-a-newcomer-beyond-the-cut-goes-first.md)
 - [A far newcomer kept changing its first chain until it was refused](admission-a-newcomer-keeps-changing-its-chain.md)
 - [A paused client passed for one that had stopped, and lost its room](admission-a-paused-client-passes-for-stopped.md)
+- [One long verified answer closes a swarm with two holders of each block](admission-a-reserve-for-an-answer-beyond-repair.md)
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [An answer that stood still lost its room to a newcomer](admission-an-answer-that-stands-still-loses-its-room.md)
@@ -83,6 +85,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Follow-ups took the room that is kept for repairs](admission-follow-ups-take-the-room-for-repairs.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [Chats with no limit were taken for short, however long the last ones had been](admission-long-chats-are-taken-for-short.md)
+- [Long conversations were shed for a reserve that other holders had](admission-long-conversations-were-shed-for-a-reserve.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
@@ -126,6 +129,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [A family's calls were not learnt if its files did not list the token that follows them](chat-the-probe-misses-ends-that-only-the-template-names.md)
 - [gpt-oss could begin its thoughts again past their budget](chat-thoughts-begin-again-past-their-budget.md)
 - [A GGUF file of Mistral 7B v0.1 attended to every position](checkpoints-a-gguf-file-lacked-its-window.md)
 - [A SentencePiece GGUF file without token ids had no first token and no end](checkpoints-sentencepiece-without-token-ids.md)
@@ -300,6 +304,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Llama's forced call had to be spelt as its template spells it](grammar-a-forced-bare-call-has-one-spelling.md)
 - [A line break after a call forced a second call](grammar-a-line-break-doubles-a-call.md)
 - [A request failed where its model began a number beyond the schema's bounds](grammar-a-number-out-of-bounds-fails.md)
+- [A multiple of 100 or 1,000 never ended](grammar-a-round-number-never-ends.md)
 - [A text in tags came back as the number infinity](grammar-a-text-in-tags-becomes-infinity.md)
 - [A unit became an exponent, and a multiple never ended](grammar-a-unit-becomes-an-exponent.md)
 - [A number that its schema forbids was given an exponent that made it valid](grammar-an-exponent-rescues-an-invalid-number.md)
@@ -379,6 +384,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
 - [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
 - [The check of routes took rows that a hop had been offered for rows that it had taken](lab-rows-offered-count-as-taken.md)
+- [Runs as processes starved their own standbys](lab-starves-its-own-standbys.md)
 - [A router in secure mode went on forwarding to the machine's old address](lan-a-secure-router-keeps-the-old-address.md)
 - [`--data` forgot what a peer was to do on its local network](lan-data-forgets-the-local-network-s-flags.md)
 - [By UPnP, a port was never forwarded again once the machine had a new address](lan-upnp-forwards-to-an-old-address.md)
@@ -495,6 +501,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
 - [A cut between peers was called `capacity` after a hedge across it](notices-a-hedge-across-a-cut-is-called-capacity.md)
 - [A dead holder's last answers took `no_holder` back](notices-a-hole-goes-unnamed-in-a-cut.md)
+- [A late client took its own slow dials for a hole](notices-a-late-client-took-its-own-dials-for-a-hole.md)
 - [In a very slow swarm, a migration was called a lack of capacity](notices-a-migration-passes-for-a-stall.md)
 - [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
 - [Ollama's own default options were refused](ollama-default-options-are-refused.md)
@@ -618,6 +625,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three tests would have passed without meeting their fault, and comebacks were tried only unverified](tests-passed-without-their-fault.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
+- [Two seeded tests failed on other draws, with the product right](tests-two-that-failed-on-other-draws.md)
 - [A peer on a copied `--data` showed the original's totals as its own](totals-a-copy-takes-the-credit.md)
 - [A power cut or a damaged file lowered a volunteer's totals](totals-lost-to-a-power-cut-or-damage.md)
 - [One large request got every key refused beside free room](turns-a-large-request-bars-small-ones.md)
@@ -645,9 +653,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A short outage of the second holder leaves the rest of an answer unchecked](verifying-a-short-outage-leaves-a-whole-answer-unchecked.md)
 - [After the client's own cut, a holder that is reached sooner goes unchecked](verifying-a-slow-heal-leaves-a-newcomer-unchecked.md)
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
+- [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
+- [An answer learned late of the holder that could succeed its sole one](verifying-an-heir-is-found-late.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [With several small holders, verified answers starved after a large one's loss](verifying-both-chains-on-small-holders.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
@@ -655,6 +665,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
+- [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)

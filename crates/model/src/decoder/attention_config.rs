@@ -1,7 +1,7 @@
 //! The kind and the sizes of a block's attention.
 
 use super::geometry::Geometry;
-use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor};
+use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor, Variation};
 use crate::CacheCost;
 use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
@@ -31,13 +31,17 @@ pub enum Projection {
     Gated(GroupedConfig),
     /// No attention at all, but a state that each position updates.
     Recurrent(RecurrentConfig),
+    /// Grouped, with one thing changed.
+    Varied(GroupedConfig, Variation),
 }
 
 impl AttentionConfig {
     /// With the usual scale, and no window, sinks or output bias.
     pub fn new(heads: usize, projection: Projection) -> AttentionConfig {
         let head_width = match projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.head_width
+            }
             Projection::Recurrent(recurrent) => recurrent.key_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => {
                 latent.plain_width.saturating_add(latent.rotary_width)
@@ -47,6 +51,10 @@ impl AttentionConfig {
         AttentionConfig { heads, projection, scale, window: None, sinks: false, output_biased: false }
     }
 
+    pub fn has_indexer(&self) -> bool {
+        matches!(self.projection, Projection::Sparse(..) | Projection::Varied(_, Variation::Indexer(_)))
+    }
+
     pub fn check(&self, rope: &Rope) -> Result<(), String> {
         /// Keeps scores finite, as the kernel needs them. Real scales are below 1.
         const MOST_SCALE: f32 = 65_536.0;
@@ -54,7 +62,7 @@ impl AttentionConfig {
             Projection::Gated(GroupedConfig { biased: true, .. }) => {
                 return Err("its gated attention has biases".into());
             }
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => {
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.check(self.heads).map(|()| grouped.head_width)?
             }
             Projection::Recurrent(recurrent) => return recurrent.check(self.heads),
@@ -62,11 +70,15 @@ impl AttentionConfig {
                 latent.check(self.heads).map(|()| latent.rotary_width)?
             }
         };
-        if let Projection::Sparse(latent, indexer) = self.projection {
-            indexer.check(&latent)?;
-            if self.window.is_some() {
-                return Err("it has both an indexer and a sliding window".into());
+        match self.projection {
+            Projection::Sparse(latent, indexer) => indexer.check(&latent)?,
+            Projection::Varied(grouped, Variation::Indexer(indexer)) => {
+                indexer.check(grouped.kv_heads, rope)?
             }
+            _ => {}
+        }
+        if self.has_indexer() && self.window.is_some() {
+            return Err("it has both an indexer and a sliding window".into());
         }
         if rope.width() != turned {
             return Err("its RoPE factors do not fit its heads".into());
@@ -82,14 +94,19 @@ impl AttentionConfig {
 
     pub fn tensors(&self, width: usize) -> Vec<Tensor> {
         let mut tensors = match self.projection {
-            Projection::Grouped(grouped) => grouped.tensors(self.heads, width, false),
-            Projection::Gated(grouped) => grouped.tensors(self.heads, width, true),
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.tensors(self.heads, width, self.projection)
+            }
             Projection::Recurrent(recurrent) => return recurrent.tensors(self.heads, width),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
         };
-        if let Projection::Sparse(latent, indexer) = self.projection {
-            tensors.extend(indexer.tensors(&latent, width));
-        }
+        tensors.extend(match self.projection {
+            Projection::Sparse(latent, indexer) => indexer.tensors(&latent, width),
+            Projection::Varied(grouped, Variation::Indexer(indexer)) => {
+                indexer.tensors(grouped.kv_heads, width)
+            }
+            _ => Vec::new(),
+        });
         tensors.extend(self.sinks.then(|| Tensor::vector("attn_sinks", self.heads)));
         tensors.extend(Tensor::affine("attn_output", &[width, self.values_width()], self.output_biased));
         tensors
@@ -108,6 +125,7 @@ impl AttentionConfig {
         let geometry = self.geometry();
         let of_indexer = match self.projection {
             Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
+            Projection::Varied(_, Variation::Indexer(indexer)) => Some(indexer.kv_shape(precision)),
             _ => None,
         };
         std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)
@@ -116,7 +134,9 @@ impl AttentionConfig {
     /// Of all heads' values together.
     pub(super) fn values_width(&self) -> usize {
         match self.projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => self.heads * grouped.head_width,
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                self.heads * grouped.head_width
+            }
             Projection::Recurrent(recurrent) => self.heads * recurrent.value_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) => self.heads * latent.value_width,
         }
@@ -124,7 +144,9 @@ impl AttentionConfig {
 
     pub(super) fn geometry(&self) -> Geometry {
         match self.projection {
-            Projection::Grouped(grouped) | Projection::Gated(grouped) => grouped.geometry(self.heads),
+            Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
+                grouped.geometry(self.heads)
+            }
             Projection::Recurrent(_) => unreachable!("a recurrent part is no attention"),
             Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.geometry(self.heads),
         }

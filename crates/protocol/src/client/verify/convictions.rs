@@ -21,24 +21,31 @@ impl Verifier {
         if self.liars.len() < known {
             self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
         }
-        for liar in Vec::from_iter(shared.reputation.convicted().filter(|it| !self.liars.contains_key(it))) {
+        let is_news = |peer: &NodeId| {
+            self.liars.get(peer).is_none_or(|&had_a_part| !had_a_part && caught.contains(peer))
+        };
+        for liar in Vec::from_iter(shared.reputation.convicted().filter(is_news)) {
             let has_a_part = caught.contains(&liar) || self.has_used(liar);
             self.liars.insert(liar, has_a_part);
             if has_a_part {
                 self.drop_liar(now, shared, progress, liar);
             }
         }
-        if self.sides.iter().any(|side| side.pipeline.meets_a_shortage()) {
+        if self.meets_a_shortage() || self.has_unverified_blocks() {
             reputation::retest(now, shared);
         }
     }
 
-    /// The peers whose tokens have been outvoted must pass the test before they serve again, if they have not taken it.
+    /// A peer that has been silent while holders that agree outvoted its tokens must pass the test before it serves again.
     pub(super) fn convict_the_disproved(&self, now: Time, shared: &mut Shared) {
         let Some(test) = &self.known_answers else { return };
         let known = test.known();
         for (peer, blocks) in self.standing.questioned() {
-            if blocks.blocks().any(|block| known.contains_key(&block)) && !test.has_marked(peer, blocks) {
+            if shared.detector.is_suspect(peer)
+                && self.standing.is_outvoted(peer, blocks)
+                && blocks.blocks().all(|block| known.contains_key(&block))
+                && !test.has_marked(peer, blocks)
+            {
                 self.convict(now, shared, peer);
             }
         }
