@@ -50,7 +50,10 @@ Each replaces one kernel, so the gain is that kernel's time.
 | Their small F32 matrices all took `f32_few`, so `f32_1` and `f32_8` went unchecked | Only one of the tilings takes `f32_few` |
 | They gave the tiles of 32 rows only 3 and 7 | 19 |
 
-A test records what the known answers launch, and fails if a kernel for products or values is left out.
+A test records what the known answers launch, and fails if a kernel for products or values is left out. A wait that was loosened in `staged`, `f32_few` or `values_ahead` failed the known answers each time.
+In the emulator the known answers now take about 30% longer.
+
+`ptxas` 12.1 assembles every module for an RTX 30 (`sm_86`), with at most 46,080 bytes of shared memory and 32 bytes of spills. No such card has run them.
 
 ## Open
 
