@@ -101,10 +101,10 @@ fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains()
 
 /// To the client this is no different from an honest holder's contradicting a faulty one.
 #[track_caller]
-fn is_contradicted(answer: &Answer) {
+fn is_contradicted(answer: &Answer, request: &Request) {
     let (end, tokens) = answer.results.split_last().unwrap();
     assert_eq!(end, &SessionEvent::Failed(GenerateError::Contradicted { blocks: BACK }));
-    let right = right_results(&request(600, 200));
+    let right = right_results(request);
     assert!(tokens.iter().eq(right.range(..tokens.len())), "one of {} tokens is wrong", tokens.len());
 }
 
@@ -119,7 +119,7 @@ fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it(
         }
         _ => true,
     });
-    is_contradicted(&answer);
+    is_contradicted(&answer, &request(600, 200));
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn an_heir_that_contradicts_the_answer_ends_it_soon() {
             assert!(since < Duration::from_secs(10), "the heir has kept its hop");
             since > pause || ![it.from, it.to].contains(&FIRST)
         });
-        is_contradicted(&answer);
+        is_contradicted(&answer, &request(600, 200));
         assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the heir had no chance");
     }
 }
@@ -154,7 +154,7 @@ fn an_answer_that_has_turned_to_a_faulty_holder_for_room_does_not_end_normally_w
         }
         _ => true,
     });
-    is_contradicted(&answer);
+    is_contradicted(&answer, &request(600, 200));
     assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the faulty holder had no chance");
 }
 
@@ -186,7 +186,7 @@ fn one_word_against_another_convicts_nobody_although_the_two_agree_on_some_block
             || (now - *paused_at.get_or_insert(now)).as_secs() >= 3
             || ![it.from, it.to].contains(&honest)
     });
-    is_contradicted(&answer);
+    is_contradicted(&answer, &request(8, 400));
     farewell(&mut swarm, 1);
     lacks_a_witness(ask(&mut swarm, by_default(), &[FORGES]));
 }
