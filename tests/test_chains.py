@@ -1,10 +1,14 @@
-"""Gemma 4, Muse Glimmer and MiniMax-M3, each on a chain of three peers, with all that a session can have."""
+"""Gemma 4, Muse Glimmer and MiniMax-M3, each on a chain of three peers, with all that a session can have.
+
+A client that is short of CPU sends no drafts. So `crates/protocol/tests/strangers/families.rs` tells the same story in virtual time,
+where it is sure to.
+"""
 
 import json
 import shutil
 
 import pytest
-from harness import Swarm, proof, reference, until
+from harness import Swarm, proof, reference
 from test_families import FIXTURES
 
 SPANS = ["0..1", "1..2", "2..3"]
@@ -16,7 +20,7 @@ SAMPLING = {"temperature": 0.3, "seed": 5, "logit_bias": {"1": -100}}
 
 
 @pytest.mark.parametrize("name", ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text"])
-def test_a_verified_session_with_drafts_outlives_a_kill_and_is_followed_up(tmp_path, name):
+def test_a_verified_session_outlives_a_kill_and_is_followed_up(tmp_path, name):
     folder = tmp_path / name
     shutil.copytree(FIXTURES / folder.name / "folder", folder)
     # Its letters are no bytes, so the gateway could not write them out.
@@ -27,27 +31,17 @@ def test_a_verified_session_with_drafts_outlives_a_kill_and_is_followed_up(tmp_p
         # Verifying needs two holders of each block, so the session uses both.
         holders = {span: [swarm.serve(span, STEP) for _ in range(2)] for span in SPANS}
         gateway = swarm.gateway("--verify")
-        # A client that is short of CPU sends no drafts. Each try is held to all else, and one must have had some.
-        until(lambda: converse(swarm, gateway, holders["1..2"]))
+        options = {"model": folder.name, "max_tokens": ANSWER_TOKENS, **SAMPLING}
+        stream = iter(gateway.openai.completions.create(prompt=PROMPT, stream=True, **options))
+        choices = next(stream).choices
+        holders["1..2"][0].kill()
+        swarm.serve("1..2", STEP)
+        choices += [choice for chunk in stream for choice in chunk.choices]
+        expected = reference(PROMPT, ANSWER_TOKENS, folder, **SAMPLING)
+        assert choices[-1].digest == expected["digest"]
+        assert gateway.metric("gateway_repairs_total") > 0, "it must have met the fault"
 
-
-def converse(swarm, gateway, victims):
-    """Says whether the session that met the kill had drafts."""
-    options = {"model": swarm.model.name, "max_tokens": ANSWER_TOKENS, **SAMPLING}
-    counts = lambda: (gateway.metric("gateway_repairs_total"), gateway.metric("gateway_trip_rows_total") - gateway.metric("gateway_trips_total"))
-    repairs_before, drafts_before = counts()
-    stream = iter(gateway.openai.completions.create(prompt=PROMPT, stream=True, **options))
-    choices = next(stream).choices
-    victims.pop(0).kill()
-    victims.append(swarm.serve("1..2", STEP))
-    choices += [choice for chunk in stream for choice in chunk.choices]
-    expected = reference(PROMPT, ANSWER_TOKENS, swarm.model, **SAMPLING)
-    assert choices[-1].digest == expected["digest"]
-    repairs, drafts = counts()
-    assert repairs > repairs_before, "it must have met the fault"
-
-    follow_up = [*PROMPT, *expected["tokens"], 2, 3, 4]
-    answer = gateway.openai.completions.create(prompt=follow_up, **options)
-    assert proof(answer.choices[0]) == reference(follow_up, ANSWER_TOKENS, swarm.model, **SAMPLING)
-    assert answer.usage.prompt_tokens_details.cached_tokens > len(PROMPT)
-    return drafts > drafts_before
+        follow_up = [*PROMPT, *expected["tokens"], 2, 3, 4]
+        answer = gateway.openai.completions.create(prompt=follow_up, **options)
+        assert proof(answer.choices[0]) == reference(follow_up, ANSWER_TOKENS, folder, **SAMPLING)
+        assert answer.usage.prompt_tokens_details.cached_tokens > len(PROMPT)

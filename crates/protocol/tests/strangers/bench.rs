@@ -84,6 +84,10 @@ impl Bench {
     }
 
     pub fn serving(config: PeerConfig) -> Bench {
+        Bench::computing(config, MODEL.clone())
+    }
+
+    pub fn computing(config: PeerConfig, model: Arc<Model>) -> Bench {
         let mut bench = Bench {
             peer: Peer::new(Time::ZERO, config),
             now: Time::ZERO,
@@ -91,7 +95,7 @@ impl Bench {
             held_work: None,
             nan_from: None,
             interrupts: 0,
-            worker: Worker::new(MODEL.clone()),
+            worker: Worker::new(model),
             sent: Vec::new(),
             replicas: 0,
         };

@@ -1,9 +1,10 @@
 //! A real client and a few peers. Each message passes through the test's hands, which may deliver, change or drop it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::Sampling;
+use relay_model::{Model, Sampling};
 use relay_protocol::*;
 
 use crate::bench::*;
@@ -24,7 +25,7 @@ pub struct Swarm {
     /// How long it takes to pick one on another thread, while all else goes on.
     pub background_sampling: Duration,
     /// What every lookup finds. With None, no lookup ends.
-    pub dht: Option<Vec<std::sync::Arc<Advert>>>,
+    pub dht: Option<Vec<Arc<Advert>>>,
     /// A test that runs for longer than this is stuck.
     pub patience: Duration,
     picked: VecDeque<(Time, Computed)>,
@@ -58,6 +59,10 @@ impl Swarm {
     pub fn with_head(peers: Vec<Bench>, head_blocks: f32) -> Swarm {
         let mut config = NodeConfig { head_blocks, ..node_config(CLIENT, vec![contact(peers[0].id())]) };
         config.model.blocks = peers.iter().map(|bench| bench.peer.advert().span.end).max().unwrap();
+        Swarm::computing(config, MODEL.clone(), peers)
+    }
+
+    pub fn computing(config: NodeConfig, model: Arc<Model>, peers: Vec<Bench>) -> Swarm {
         Swarm {
             client: Client::new(config),
             now: peers.iter().map(|bench| bench.now).max().unwrap(),
@@ -69,7 +74,7 @@ impl Swarm {
             dht: None,
             patience: Duration::from_secs(90),
             picked: VecDeque::new(),
-            worker: Worker::new(MODEL.clone()),
+            worker: Worker::new(model),
             network: VecDeque::new(),
         }
     }
@@ -79,7 +84,7 @@ impl Swarm {
     }
 
     /// Has the first peer tell the client of others.
-    pub fn gossip(&mut self, adverts: impl IntoIterator<Item = std::sync::Arc<Advert>>) {
+    pub fn gossip(&mut self, adverts: impl IntoIterator<Item = Arc<Advert>>) {
         let message = Message::Gossip(adverts.into_iter().map(GossipEntry::new).collect());
         self.deliver(Envelope { from: self.peers[0].id(), to: CLIENT, message });
     }
