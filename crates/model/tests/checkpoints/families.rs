@@ -136,7 +136,10 @@ fn every_family_takes_drafts_back_without_a_trace() {
 fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
     for case in cases() {
         let model = case.open(Kernels::best());
-        let (mut inputs, width) = (embed(&model, &case.tokens), model.info().width);
+        // Past a kept state, and past the fold after it.
+        let length = if model.info().recurrence.is_some() { 1360 } else { case.tokens.len() };
+        let tokens = Vec::from_iter(case.tokens.iter().copied().cycle().take(length));
+        let (mut inputs, width) = (embed(&model, &tokens), model.info().width);
         for (index, block) in
             (0..model.info().blocks).map(|index| model.load_block(index).unwrap()).enumerate()
         {
@@ -145,9 +148,12 @@ fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
             let is_recurrent = matches!(model.footprint().caches[index], CacheCost::Recurrent(_));
             let can_reach = |cut| !is_recurrent || Recurrence::cut(cut, whole.positions()) == cut;
             for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize).filter(|&cut| can_reach(cut)) {
-                let [mut astray, mut clone] = [whole.clone(), whole.clone()];
-                astray.truncate(if is_recurrent { cut } else { cut / 2 });
-                step(&block, &mut astray, &mut inputs[..9 * width].to_vec());
+                let mut clone = whole.clone();
+                for start in [cut, cut / 2].into_iter().filter(|&start| can_reach(start)) {
+                    let mut astray = whole.clone();
+                    astray.truncate(start);
+                    step(&block, &mut astray, &mut inputs[..9 * width].to_vec());
+                }
                 clone.truncate(cut);
                 let mut rest = inputs[cut as usize * width..].to_vec();
                 step(&block, &mut clone, &mut rest);
