@@ -158,6 +158,7 @@ Read these first, in this order.
 | | holds |
 | --- | --- |
 | [audit](audit.md) | the promises, checked from outside |
+| [new-families-under-faults](new-families-under-faults.md) | the recurrent cache and the newest families, tried with faults and with other settings |
 | [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
