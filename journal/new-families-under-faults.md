@@ -26,7 +26,7 @@ Logits were compared with transformers' at ten positions up to 300, for 166 fold
 | folders | |
 | --- | --- |
 | 105 | agree within 0.02 in BF16 |
-| 14 | differ at one to three positions, by up to 0.15. With the same weights in F32 they agree within 5e-6, so it is our 16-bit rounding. Thirteen are MiniMax-M3, where that can change a choice of pools or experts |
+| 14 | differ at one or two positions, by up to 0.15. With the same weights in F32 they agree within 5e-6, so it is our 16-bit rounding. Thirteen are MiniMax-M3, where that can change a choice of pools or experts |
 | 43 | are refused, with a setting, a tensor or the indexer named |
 | 4 | lack the RoPE of one kind of Gemma 4's blocks. transformers fails, and we take the default |
 
@@ -38,7 +38,7 @@ A scripted model wrote 55 awkward sets of arguments in each family's markup, thr
 
 - Gemma 4 must put its mark around a key that is empty, has a colon, or begins with `<` or `{`. A model that writes such a key bare is overruled, and the answer says so.
 - MiniMax-M3 cannot write a key that is empty, begins with `/` or has `<`. Where no schema gives a type, an empty list comes back as an empty text, since the markup is the same.
-- Two of its five were the script's fault: it wrote each call as one token, and very long tokens were not allowed. Their parts passed in shorter calls.
+- Two of its five were the script's fault: it wrote each call as one token, and very long tokens were not allowed. In shorter calls their parts passed, but for the empty list.
 
 ## Stored swarms
 
