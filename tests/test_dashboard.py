@@ -399,9 +399,11 @@ def test_regenerating_loses_no_turn(actor, page):
     open_chat(page, actor.url)
     for question in ["one", "two"]:
         type_in(page, question)
-    regenerate, texts = page.get_by_role("button", name="Regenerate"), ["one", "".join(GREETING), "two", "".join(GREETING)]
+    texts = ["one", "".join(GREETING), "two", "".join(GREETING)]
+    # Each answer gets its buttons once it is drawn, in any order, so the first such button may be the last answer's.
+    first, last = (page.locator(".turn").nth(at).get_by_role("button", name="Regenerate") for at in [1, 3])
     page.route("**/v1/chat/completions", lambda call: call.abort())
-    for which in [regenerate.first, regenerate.last]:
+    for which in [first, last]:
         say(page, which.click)
         expect(page.locator("#story")).to_contain_text("Failed")
         assert kept(page) == [["one", "two"]]
@@ -410,7 +412,7 @@ def test_regenerating_loses_no_turn(actor, page):
     expect(page.locator(".question, .answer")).to_have_text(texts)
 
     page.unroute("**/v1/chat/completions")
-    say(page, regenerate.first.click)
+    say(page, first.click)
     assert kept(page) == [["one"], ["one", "two"]]
 
 

@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 629
+## Fixed: 630
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -620,6 +620,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A test of verifying failed when its session escaped the liar](tests-a-session-escaped-its-liar.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
+- [A dashboard test regenerated the wrong answer on a busy machine](tests-dashboard-regenerated-the-wrong-answer.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Three tests would have passed without meeting their fault, and comebacks were tried only unverified](tests-passed-without-their-fault.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
