@@ -188,6 +188,14 @@ def test_an_answer_keeps_the_signs_that_are_no_markup(actor, page):
     expect(page.locator(".answer :is(strong, em, code, a)")).to_have_text(["[1]", "Bold", "slanted", "code"])
 
 
+def test_a_list_shows_the_numbers_that_were_written(actor, page):
+    text = "2024. A good year\n\n1999. Older\n\n1000000. Later"
+    page.route("**/v1/chat/completions", lambda call: call.fulfill(body=chunk(text, "stop") + "data: [DONE]\n\n"))
+    type_in(open_chat(page, actor.url), "one")
+    nodes = page.context.new_cdp_session(page).send("Accessibility.getFullAXTree")["nodes"]
+    assert [node["name"]["value"] for node in nodes if node["role"]["value"] == "ListMarker"] == ["2024. ", "1999. ", "1000000. "]
+
+
 def test_an_answer_that_is_cut_short_replaces_no_whole_one(actor, page):
     type_in(open_chat(page, actor.url), "one")
     page.get_by_label("Tokens").fill("1")

@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 630
+## Fixed: 631
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -223,6 +223,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard showed the year 1999 as 2025](dashboard-markdown-changes-numbers.md)
 - [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)

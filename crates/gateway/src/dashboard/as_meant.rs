@@ -37,13 +37,15 @@ enum Element {
     Text(usize),
     /// A link such as `[1]`, whose brackets are shown within it.
     Citation,
+    /// A paragraph that Markdown takes for a heading, since its last line is a sign such as `=`.
+    Underlined,
 }
 
 impl<'a> Reader<'a> {
     fn take(&mut self, event: Event<'a>, place: Range<usize>) {
         let source = &self.text[place.clone()];
         if let Event::End(end) = event {
-            return self.close(end, place.end);
+            return self.close(end, place);
         }
         if self.open.last() == Some(&Element::Code) {
             self.read = place.end;
@@ -55,6 +57,7 @@ impl<'a> Reader<'a> {
         match event {
             Event::Start(tag) => self.begin(tag, place),
             Event::Text(decoded) => {
+                self.show_comparison(place.start);
                 if is_escaped && self.means_backslash(place.start - 1) {
                     self.show("\\");
                 }
@@ -70,18 +73,27 @@ impl<'a> Reader<'a> {
 
     fn begin(&mut self, tag: Tag<'a>, place: Range<usize>) {
         let is_in_a_word = self.before(place.start).is_some_and(|it| it.is_ascii_alphanumeric());
+        let source = &self.text[place.clone()];
         let element = match &tag {
             Tag::CodeBlock(_) | Tag::HtmlBlock => Element::Code,
             Tag::Emphasis if !self.is_stressed(&place, 1) => Element::Text(1),
             Tag::Strong if !self.is_stressed(&place, 2) => Element::Text(2),
             Tag::Strikethrough if !self.text[place.start..].starts_with("~~") => Element::Text(1),
             Tag::Link { link_type: LinkType::Shortcut, .. } => Element::Citation,
-            // As in `rows[0][1]` and `handlers[i](x)`.
+            // As in `rows[0][1]`.
             Tag::Link { link_type: LinkType::Reference, .. } if is_in_a_word => Element::Text(1),
-            Tag::Link { link_type: LinkType::Inline, dest_url, .. }
-                if is_in_a_word && !dest_url.contains("://") =>
+            // As in `handlers[i](x)` and `[1](2)`. Such a link would lead nowhere.
+            Tag::Link { link_type: LinkType::Inline, dest_url, .. } if !is_web(dest_url) => Element::Text(1),
+            Tag::Image { link_type: LinkType::Inline, dest_url, .. } if !is_web(dest_url) => Element::Text(2),
+            Tag::BlockQuote(_)
+                if [">", ">>"]
+                    .iter()
+                    .any(|it| source.trim_start().strip_prefix(it).is_some_and(is_compared)) =>
             {
-                Element::Text(1)
+                Element::Text(0)
+            }
+            Tag::Heading { .. } if source.trim_end().contains('\n') && last_word(source).len() < 3 => {
+                Element::Underlined
             }
             _ => Element::Markup,
         };
@@ -94,10 +106,10 @@ impl<'a> Reader<'a> {
             );
         }
         self.read = place.start;
-        if let Element::Text(bytes) = element {
-            self.show_up_to(place.start + bytes);
-        } else {
-            self.shown.push(Event::Start(tag));
+        match element {
+            Element::Text(bytes) => self.show_up_to(place.start + bytes),
+            Element::Underlined => self.shown.push(Event::Start(Tag::Paragraph)),
+            _ => self.shown.push(Event::Start(tag)),
         }
         if element == Element::Citation {
             self.show_up_to(place.start + 1);
@@ -105,9 +117,14 @@ impl<'a> Reader<'a> {
         self.open.push(element);
     }
 
-    fn close(&mut self, tag: TagEnd, end: usize) {
-        let element = self.open.pop();
+    fn close(&mut self, mut tag: TagEnd, place: Range<usize>) {
+        let (element, end) = (self.open.pop(), place.end);
         match (element, tag) {
+            (Some(Element::Underlined), _) => {
+                self.shown.push(Event::HardBreak);
+                self.show(last_word(&self.text[place]));
+                tag = TagEnd::Paragraph;
+            }
             (Some(Element::Text(_) | Element::Citation), _) => self.show_up_to(end),
             (_, TagEnd::Item | TagEnd::BlockQuote(_) | TagEnd::List(_)) => self.show_definitions(end),
             // Cells beyond the table's width, as when one holds `|x|`, join the last.
@@ -128,14 +145,18 @@ impl<'a> Reader<'a> {
     fn is_stressed(&self, place: &Range<usize>, bytes: usize) -> bool {
         let inner = &self.text[place.start + bytes..place.end - bytes];
         let before = self.before(place.start).unwrap_or(' ');
-        let follows_an_operand = before.is_ascii_alphanumeric() || ")]}/\\".contains(before);
+        // No power is written in Chinese, but a bold word may follow a number or a Latin name there.
+        let is_bold_prose = bytes == 2 && inner.starts_with(|it: char| it.is_alphabetic() && !is_operand(it));
+        let follows_an_operand = (is_operand(before) || ")]}/\\".contains(before)) && !is_bold_prose;
         let is_code = match &self.text[place.start..][..bytes] {
             "__" => !inner.contains(char::is_whitespace),
             "**" => inner.starts_with('/') && inner.ends_with('/'),
+            // As in `_private and other_`. A title or a sentence begins with a capital.
+            "_" if inner.starts_with(|it: char| it.is_ascii_lowercase()) && inner.contains(' ') => true,
             _ => {
                 before == '.'
                     || inner.starts_with([')', ']', '}', '.', ',', '/'])
-                    || self.text[place.end..].starts_with(|it: char| it.is_ascii_alphanumeric())
+                    || self.text[place.end..].starts_with(is_operand)
             }
         };
         !follows_an_operand && !is_code
@@ -159,6 +180,17 @@ impl<'a> Reader<'a> {
             self.word = (start + word.len(), is_meant || word.contains(":\\"));
         }
         self.word.1
+    }
+
+    /// Puts back the `>` of a line such as `>= 5`, if the line's text begins `at`.
+    fn show_comparison(&mut self, at: usize) {
+        let begins_a_line = matches!(
+            self.shown.last(),
+            Some(Event::Start(Tag::Paragraph) | Event::SoftBreak | Event::HardBreak)
+        );
+        if begins_a_line && is_compared(&self.text[at..]) {
+            self.show(&self.text[self.text[..at].trim_end_matches('>').len()..at]);
+        }
     }
 
     /// Lines such as `[1]: https://…` make no event.
@@ -189,6 +221,27 @@ impl<'a> Reader<'a> {
     }
 
     fn show(&mut self, text: &'a str) {
-        self.shown.push(Event::Text(text.into()));
+        if !text.is_empty() {
+            self.shown.push(Event::Text(text.into()));
+        }
     }
+}
+
+pub fn is_web(address: &str) -> bool {
+    address.starts_with("https://") || address.starts_with("http://")
+}
+
+/// Digits, and the letters of alphabets that have capitals. In Chinese, Japanese or Arabic, stress may begin with no space before it.
+fn is_operand(letter: char) -> bool {
+    letter.is_numeric() || letter.is_lowercase() || letter.is_uppercase()
+}
+
+/// Whether a `>` right before `text` means "more than".
+fn is_compared(text: &str) -> bool {
+    let number = text.strip_prefix(['-', '+', '.', '$', '€', '£']).unwrap_or(text);
+    text.starts_with('=') || number.starts_with(char::is_numeric)
+}
+
+fn last_word(text: &str) -> &str {
+    text.split_whitespace().next_back().unwrap_or_default()
 }

@@ -4,7 +4,7 @@ use axum::response::{IntoResponse, Response};
 use pulldown_cmark::{Alignment, CodeBlockKind, Event, Options, Parser, Tag, TagEnd, html};
 use serde_json::json;
 
-use super::as_meant;
+use super::{as_meant, numbers};
 use crate::api::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::Caller;
@@ -30,8 +30,17 @@ fn to_html(text: &str) -> Option<String> {
         .then(|| Parser::new_ext(text, Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH))?;
     let events = Vec::from_iter(parser.into_offset_iter().take(MOST_EVENTS));
     (events.len() < MOST_EVENTS).then(|| {
+        let mut numbers = numbers::of_items(text, &events).into_iter();
+        let numbered = |event| match event {
+            Event::Start(Tag::Item) => numbers
+                .next()
+                .flatten()
+                .map_or(event, |it| Event::Html(format!("<li value=\"{it}\">").into())),
+            other => other,
+        };
+        let shown = as_meant::restore(text, events.into_iter());
         let mut html = String::new();
-        html::push_html(&mut html, as_meant::restore(text, events.into_iter()).into_iter().map(harmless));
+        html::push_html(&mut html, shown.into_iter().map(harmless).map(numbered));
         html
     })
 }
@@ -42,15 +51,12 @@ fn harmless(event: Event<'_>) -> Event<'_> {
         Event::Html(text) | Event::InlineHtml(text) => Event::Text(text),
         Event::Start(
             Tag::Link { link_type, dest_url, title, id } | Tag::Image { link_type, dest_url, title, id },
-        ) => {
-            let is_web = dest_url.starts_with("https://") || dest_url.starts_with("http://");
-            Event::Start(Tag::Link {
-                link_type,
-                dest_url: if is_web { dest_url } else { "#".into() },
-                title,
-                id,
-            })
-        }
+        ) => Event::Start(Tag::Link {
+            link_type,
+            dest_url: if as_meant::is_web(&dest_url) { dest_url } else { "#".into() },
+            title,
+            id,
+        }),
         Event::Start(Tag::HtmlBlock) => Event::Start(Tag::CodeBlock(CodeBlockKind::Indented)),
         Event::End(TagEnd::HtmlBlock) => Event::End(TagEnd::CodeBlock),
         // A model means its lines, as in a poem.
@@ -68,9 +74,11 @@ mod tests {
 
     #[test]
     fn a_text_cannot_run_or_load_anything_or_grow_without_bound() {
-        let html =
-            to_html("**a** <img src=x onerror=f()> ![b](https://a.example/p) [c](javascript:f())").unwrap();
-        let expected = r##"<strong>a</strong> &lt;img src=x onerror=f()&gt; <a href="https://a.example/p">b</a> <a href="#">c</a>"##;
+        let html = to_html(
+            "**a** <img src=x onerror=f()> ![b](https://a.example/p) [c](javascript:f()) <javascript:f()>",
+        )
+        .unwrap();
+        let expected = r##"<strong>a</strong> &lt;img src=x onerror=f()&gt; <a href="https://a.example/p">b</a> [c](javascript:f()) <a href="#">javascript:f()</a>"##;
         assert_eq!(html, format!("<p>{expected}</p>\n"));
         let table = format!("{}|\n{}|\n{}", "|a".repeat(1000), "|-".repeat(1000), "b|\n".repeat(1000));
         assert_eq!([to_html(&table), to_html(&"a".repeat(MOST_BYTES + 1))], [None, None]);
@@ -97,12 +105,21 @@ mod tests {
             f(*args, **kwargs)
             ~a~ and 1~2 or 3~4
             handlers[i](x)
+            [1](2), [x](5) and 5!![a](b)
+            α*β*γ
+            ２*３*４
+            2²*π*½ and é**2**è
+            _private and other_
             [1]: https://a.example/one
             [Note]: unused";
         for text in texts.lines().map(str::trim) {
             assert_eq!(to_html(text).unwrap(), format!("<p>{text}</p>\n"));
         }
         for (text, part) in [
+            ("x\n=\n5", "<p>x<br />\n=</p>\n<p>5</p>"),
+            ("7\n-\n5", "<p>7<br />\n-</p>\n<p>5</p>"),
+            ("> a\n>= 5", "<blockquote>\n<p>a<br />\n&gt;= 5</p>"),
+            ("- >= 5\n- >$6", "<li>\n<p>&gt;= 5</p>\n</li>\n<li>\n<p>&gt;$6</p>"),
             ("&lt; is <", "&amp;lt; is &lt;"),
             ("make \\\nall", "make \\<br />\nall"),
             (
@@ -120,10 +137,39 @@ mod tests {
     }
 
     #[test]
+    fn a_comparison_is_no_quotation() {
+        assert_eq!(to_html(">= 5").unwrap(), "<p>&gt;= 5</p>\n");
+        assert_eq!(to_html(">5\n>>= 1\n>-2").unwrap(), "<p>&gt;5</p>\n<p>&gt;&gt;= 1<br />\n&gt;-2</p>\n");
+    }
+
+    #[test]
+    fn items_keep_their_numbers() {
+        for (text, expected) in [
+            (
+                "2024. a\n1999. b\n2000. c",
+                r#"<ol start="2024"><li value="2024">a</li><li value="1999">b</li><li value="2000">c</li></ol>"#,
+            ),
+            ("2024) a\n2024) b", r#"<ol start="2024"><li value="2024">a</li><li value="2024">b</li></ol>"#),
+            (
+                "1. a\n   - 5. b\n     7. c\n 1. d\n3. e",
+                r#"<ol><li>a<ul><li><ol start="5"><li>b</li><li value="7">c</li></ol></li></ul></li><li value="1">d</li><li value="3">e</li></ol>"#,
+            ),
+            (
+                "> 3. a\n> 2. b",
+                r#"<blockquote><ol start="3"><li>a</li><li value="2">b</li></ol></blockquote>"#,
+            ),
+        ] {
+            assert_eq!(to_html(text).unwrap().replace('\n', ""), expected);
+        }
+    }
+
+    #[test]
     fn ordinary_markdown_is_formatted_as_by_the_library_alone() {
         let texts = [
             "*a* _b_ **c** __d e__ ***f*** ~~g~~ (*h*) \"**i**\" **j:** **K**ey *`l`* **/api/users**, **2** * **3**",
             "这是**重点**和*斜体*内容",
+            "これは**大事**で*斜め*です。①**見出し** *중요*합니다 و**مهم** *été* **жирный** _The Old Man_",
+            "1. a\n1. b\n1. c\n\nTitle\n===\n\nPart\n---\n\n## 2\n\n>quoted\n\n> 5 said\n\n3. d\n4. e",
             r"\*stars\*, snake\_case, \$5 and \# one",
             "# Title\n\n1. **One**: [a](https://a.example) <https://b.example>\n   - *two*\n\n> three\n\n---",
             "`a\\*b` `[1]: c`\n\n```sh\n[1]: d \\* &lt;\n```\n\n    [2]: e\n",
@@ -141,7 +187,8 @@ mod tests {
 
     #[test]
     fn any_short_mix_of_marks_is_formatted_and_keeps_its_word() {
-        let pieces = ["*", "__", "~", "\\", "[", "]", "]: ", "\n", "> ", "- ", "|", "|-|\n", " ", "é"];
+        let pieces =
+            ["*", "__", "~", "\\", "[", "]", "]: ", "\n", "> ", "- ", "|", "|-|\n", " ", "é", ">=", "2. "];
         for number in 0..pieces.len().pow(5) {
             let text = String::from_iter(
                 (0..5).map(|place| pieces[number / pieces.len().pow(place) % pieces.len()]),

@@ -4,6 +4,7 @@
 mod as_meant;
 mod excerpt;
 mod markdown;
+mod numbers;
 
 use std::sync::Arc;
 
