@@ -62,6 +62,7 @@ Read these first, in this order.
 | | decided |
 | --- | --- |
 | [network](network.md) | how libp2p is driven |
+| [client-buckets](client-buckets.md) | a client has small buckets, and swaps the nearest peers in before each lookup |
 | [detours](detours.md) | links are kept, and relayed peers pass circuits on, when no relay is left |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |

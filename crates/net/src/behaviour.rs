@@ -40,7 +40,7 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         opener: Opener::new(PROTOCOL).with_sockets(parts.new_sockets.clone()),
         about: Opener::answering(ABOUT_PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
-        kademlia: dht::kademlia(options),
+        kademlia: dht::kademlia(options, mode),
         dht_server: dht::Server::new(mode == Mode::Server),
         circuits: Circuits::gated(parts),
         relaying: None.into(),

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use libp2p::kad::store::RecordStore;
 use libp2p::kad::{
-    Event, GetRecordOk, KBucketKey, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
+    Event, GetRecordOk, KBucketKey, Mode, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
 };
 use libp2p::{Multiaddr, PeerId, StreamProtocol};
 use relay_model::ModelInfo;
@@ -42,8 +42,9 @@ const QUERY_TIME: Duration = Duration::from_secs(3);
 /// The bound on writes that wait out an emulated lag. Further ones are dropped, and their owners repeat them.
 const MAX_DELAYED: usize = 16_384;
 
-pub fn kademlia(options: &NodeOptions) -> Kademlia {
-    table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()))
+pub fn kademlia(options: &NodeOptions, mode: Mode) -> Kademlia {
+    let bucket_size = table::bucket_size(mode, options.join.len());
+    table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()), bucket_size)
 }
 
 /// The replicas that an event names. They will meet again at the next announcement, and a
@@ -276,6 +277,7 @@ impl Dht {
 
     fn read(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, asked: bool) {
         let key = kademlia.store_mut().key(dht_key);
+        self.table.bring_in_nearest(kademlia, &key);
         self.track(
             kademlia.get_record(key),
             Purpose::Read { dht_key, asked, adverts: Adverts::default(), answers: 0 },

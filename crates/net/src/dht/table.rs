@@ -1,6 +1,7 @@
 //! How Kademlia is set up, and who is in its routing table.
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use libp2p::kad::{self, BucketInserts, Caching, KBucketKey, Mode, RecordKey};
@@ -17,12 +18,24 @@ use crate::settings::{BUCKET, PARALLELISM, REPLICAS};
 /// A node not heard from for so long is dialed, to see if it still lives.
 const DOUBT_AFTER: Duration = Duration::from_secs(600);
 
-pub fn kademlia(own: PeerId, store: Store) -> Kademlia {
+/// About as many peers as a peer's buckets hold in a swarm of a thousand.
+const MOST_SPARES: usize = 4 * BUCKET.get();
+
+/// Kademlia allocates all its 256 buckets at once, 80 KB for each place in a bucket. A client names peers to nobody, so its
+/// buckets hold only those that a lookup asks first. `seeds` stay even when dead, and must not fill a bucket.
+pub fn bucket_size(mode: Mode, seeds: usize) -> NonZeroUsize {
+    match mode {
+        Mode::Server => BUCKET,
+        Mode::Client => NonZeroUsize::MIN.saturating_add(seeds).clamp(PARALLELISM, BUCKET),
+    }
+}
+
+pub fn kademlia(own: PeerId, store: Store, bucket_size: NonZeroUsize) -> Kademlia {
     let mut config = kad::Config::new(DHT_PROTOCOL);
     config
         .set_replication_factor(REPLICAS)
         .set_parallelism(PARALLELISM)
-        .set_kbucket_size(BUCKET)
+        .set_kbucket_size(bucket_size)
         .set_max_packet_size(256 << 10)
         .set_kbucket_inserts(BucketInserts::Manual)
         .set_caching(Caching::Disabled)
@@ -34,7 +47,7 @@ pub fn kademlia(own: PeerId, store: Store) -> Kademlia {
     let mut kademlia = kad::Behaviour::with_config(own, store, config);
     // It only asks. `serve` answers.
     kademlia.set_mode(Some(Mode::Client));
-    Kademlia(kademlia)
+    Kademlia { inner: kademlia, bucket_size: bucket_size.get(), spares: HashMap::new() }
 }
 
 /// Lets into the routing table only peers that have said hello with our model, and keeps it free of the dead.
@@ -69,9 +82,13 @@ impl Table {
 
     pub fn add(&mut self, kademlia: &mut Kademlia, peer: PeerId, address: Multiaddr) {
         // Offering a peer to a full bucket would make Kademlia dial one of its members.
-        let has_room = kademlia.kbucket(peer).is_some_and(|bucket| bucket.num_entries() < BUCKET.get());
+        let size = kademlia.bucket_size;
+        let has_room = kademlia.kbucket(peer).is_some_and(|bucket| bucket.num_entries() < size);
         if !has_room && !self.heard.contains_key(&peer) {
-            return;
+            return keep_as_spare(kademlia, peer, address);
+        }
+        for earlier in kademlia.spares.remove(&peer).unwrap_or_default() {
+            kademlia.add_address(&peer, earlier);
         }
         kademlia.add_address(&peer, address);
         self.trim(kademlia, peer);
@@ -82,6 +99,30 @@ impl Table {
             && let Ok(bootstrap) = kademlia.bootstrap()
         {
             finish(kademlia, bootstrap);
+        }
+    }
+
+    /// Swaps spares into the buckets, so that a lookup of `key` begins as it would with large ones. If it always began with the
+    /// same few peers, those might be gone, or be near misses that answer with a part of the key. See journal/client-buckets.md.
+    pub fn bring_in_nearest(&mut self, kademlia: &mut Kademlia, key: &RecordKey) {
+        let (key, size) = (KBucketKey::new(key.clone()), kademlia.bucket_size);
+        let distance = |peer: &PeerId| key.distance(&KBucketKey::from(*peer));
+        let mut spares = Vec::from_iter(kademlia.spares.keys().copied());
+        spares.sort_by_cached_key(distance);
+        for spare in spares.into_iter().take(kad::K_VALUE.get()) {
+            let Some(bucket) = kademlia.kbucket(spare) else { continue };
+            if bucket.num_entries() >= size {
+                let farthest = bucket.iter().map(|entry| *entry.node.key.preimage()).max_by_key(distance);
+                let Some(member) = farthest.filter(|member| distance(member) > distance(&spare)) else {
+                    continue;
+                };
+                self.heard.remove(&member);
+                let entry = kademlia.remove_peer(&member).expect("it is in the bucket");
+                kademlia.spares.insert(member, entry.node.value.into_vec());
+            }
+            for address in kademlia.spares.remove(&spare).unwrap_or_default() {
+                self.add(kademlia, spare, address);
+            }
         }
     }
 
@@ -98,7 +139,9 @@ impl Table {
     }
 
     pub fn remove(&mut self, kademlia: &mut Kademlia, peer: &PeerId) {
-        if self.seeds.iter().all(|(seed, _)| seed != peer) && self.heard.remove(peer).is_some() {
+        if self.seeds.iter().all(|(seed, _)| seed != peer) {
+            self.heard.remove(peer);
+            kademlia.spares.remove(peer);
             kademlia.remove_peer(peer);
         }
     }
@@ -122,6 +165,18 @@ impl Table {
         let neighbour = kademlia.get_closest_local_peers(&own).nth(REPLICAS.get() - 1);
         rival.is_none_or(|rival| distance < key.distance(&rival))
             && neighbour.is_none_or(|neighbour| distance.0 / 4 <= own.distance(&neighbour).0)
+    }
+}
+
+/// A spare keeps its first address, which may be a seed's, and its latest.
+fn keep_as_spare(kademlia: &mut Kademlia, peer: PeerId, address: Multiaddr) {
+    let has_room = kademlia.bucket_size < BUCKET.get() && kademlia.spares.len() < MOST_SPARES;
+    if has_room || kademlia.spares.contains_key(&peer) {
+        let addresses = kademlia.spares.entry(peer).or_default();
+        if !addresses.contains(&address) {
+            addresses.truncate(MOST_ADDRESSES - 1);
+            addresses.push(address);
+        }
     }
 }
 

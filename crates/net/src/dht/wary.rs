@@ -1,5 +1,6 @@
 //! Keeps Kademlia from believing all of an answer. It would dial every address of every node that a stranger names.
 
+use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 use std::task::{Context, Poll};
 
@@ -23,7 +24,13 @@ type Inner = kad::Behaviour<Store>;
 /// libp2p does not export this type by name.
 type Report = THandlerOutEvent<Inner>;
 
-pub struct Kademlia(pub(super) Inner);
+pub struct Kademlia {
+    pub(super) inner: Inner,
+    /// Kademlia does not tell it.
+    pub(super) bucket_size: usize,
+    /// The peers that a client's small buckets have no room for, with their addresses.
+    pub(super) spares: HashMap<PeerId, Vec<Multiaddr>>,
+}
 
 /// Cuts an answer down to what an honest one has.
 fn trim(closer: &mut Vec<KadPeer>) {
@@ -45,10 +52,11 @@ impl NetworkBehaviour for Kademlia {
         local: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.0.handle_established_inbound_connection(connection, peer, local, remote)
+        self.inner.handle_established_inbound_connection(connection, peer, local, remote)
     }
 
-    /// The table's addresses come first, and then those that each running query has heard of.
+    /// The table's addresses come first, and then those that each running query has heard of. A query may also
+    /// have begun with a peer that has since become a spare.
     fn handle_pending_outbound_connection(
         &mut self,
         connection: ConnectionId,
@@ -57,7 +65,9 @@ impl NetworkBehaviour for Kademlia {
         role: Endpoint,
     ) -> Result<Vec<Multiaddr>, ConnectionDenied> {
         let mut distinct = Vec::new();
-        for address in self.0.handle_pending_outbound_connection(connection, peer, addresses, role)? {
+        let spare = peer.and_then(|peer| self.spares.get(&peer)).cloned().unwrap_or_default();
+        let known = self.inner.handle_pending_outbound_connection(connection, peer, addresses, role)?;
+        for address in spare.into_iter().chain(known) {
             if distinct.len() < 2 * MOST_ADDRESSES && !distinct.contains(&address) {
                 distinct.push(address);
             }
@@ -73,11 +83,11 @@ impl NetworkBehaviour for Kademlia {
         role: Endpoint,
         port: PortUse,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.0.handle_established_outbound_connection(connection, peer, address, role, port)
+        self.inner.handle_established_outbound_connection(connection, peer, address, role, port)
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm) {
-        self.0.on_swarm_event(event);
+        self.inner.on_swarm_event(event);
     }
 
     fn on_connection_handler_event(&mut self, peer: PeerId, connection: ConnectionId, mut report: Report) {
@@ -91,11 +101,11 @@ impl NetworkBehaviour for Kademlia {
             }
             _ => {}
         }
-        self.0.on_connection_handler_event(peer, connection, report);
+        self.inner.on_connection_handler_event(peer, connection, report);
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<ToSwarm<kad::Event, THandlerInEvent<Self>>> {
-        self.0.poll(cx)
+        self.inner.poll(cx)
     }
 }
 
@@ -103,12 +113,12 @@ impl Deref for Kademlia {
     type Target = Inner;
 
     fn deref(&self) -> &Inner {
-        &self.0
+        &self.inner
     }
 }
 
 impl DerefMut for Kademlia {
     fn deref_mut(&mut self) -> &mut Inner {
-        &mut self.0
+        &mut self.inner
     }
 }

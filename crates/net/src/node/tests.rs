@@ -1,5 +1,6 @@
 //! What the driver owes any state machine, shown with one that only does as it is told.
 
+mod buckets;
 mod circuits;
 mod costs;
 #[cfg(target_os = "linux")]
@@ -80,6 +81,8 @@ struct TestSwarm {
     shard: Option<Shard>,
     /// Where they listen, if not on loopback.
     far: Option<SocketAddr>,
+    /// Whether a client gets a client's behaviours, and not a peer's.
+    has_real_clients: bool,
 }
 
 impl TestSwarm {
@@ -94,7 +97,9 @@ impl TestSwarm {
         let mut options = NodeOptions::new(model, join.into_iter().collect());
         options.identity = self.identity.clone().unwrap_or(options.identity);
         options.edge = Some(Arc::new(Lag(self.lag)));
-        let mut swarm = swarm(&options, Mode::Server);
+        let is_client = matches!(reachability, Reachability::Client { .. });
+        let mut swarm =
+            swarm(&options, if is_client && self.has_real_clients { Mode::Client } else { Mode::Server });
         let socket = listen(&mut swarm, self.far.unwrap_or(([127, 0, 0, 1], 0).into())).await.unwrap();
         let config = PeerConfig {
             node: options.config(),
