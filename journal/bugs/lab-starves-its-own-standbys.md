@@ -14,4 +14,15 @@ So a busy peer had no room beside its steps, and its standbys stayed empty. A vo
 
 **Tried.** The first guess was late timers, but the pauses were as long with timers 0.4 ms late.
 
+**The check.** `scripts/compare-standbys.py` compares the two modes on 5 peers and 12 sessions. The fault allows about one row at a time, so its world has one feeder, long prompts, and large rows on fast links.
+In four other worlds, with slower links and peers, the simulator's standbys were still filling at the breaks too, so they showed nothing. The simulator has 100% warm. Processes, on three cores that also ran builds at a low priority, had:
+
+| | warm | timers late, p99 | passed |
+| --- | --- | --- | --- |
+| without the fix | 0% | 1 to 2 ms | 0 of 5 |
+| with it, two runs at a time | 73% to 100% | 1 to 2 ms | 20 of 20 |
+| with it, ten at a time | 31% to 100% | 6 to 9 ms | 7 of 10 |
+
+The last row is why CI does not run it.
+
 **Test.** `sockets_say_nothing_of_an_emulated_link` in `crates/net/src/wire/deliveries.rs`.
