@@ -43,6 +43,7 @@ Both are 0aefd0c2 with the gauge's fix, simulated with the real transport and re
 
 The four verified worlds count as full, so both builds sell no drafts there once they have filled: each had 1.00 tokens a trip. The builds can differ only by what the first seconds leave behind.
 Yet all seven runs of the last three rows broke more.
+Such worlds vary that much by themselves: one build broke 1, 22 and 72 on three seeds of [`herd-defaults`](defaults-gated.md). It has not been shown that the rise is chance.
 
 ## What stands in the way
 
