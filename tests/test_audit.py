@@ -40,3 +40,23 @@ def test_stored_answers_commands_hang_ups_fields_folders_and_patience_keep_their
     # These mostly wait, so even two cores can run two at once.
     jobs = max(2, cores() // 4)
     assert "HELD" in audit(tmp_path, f"--jobs={jobs}", "patience", "stored", "commands", "hangups", "fields", "folders")
+
+
+@pytest.mark.parametrize(("asked", "began", "breaches"), [(24, 26, 0), (25.5, 26, 1), (22, 24, 1)])
+def test_a_fallback_is_judged_by_when_it_can_have_been_decided(monkeypatch, asked, began, breaches):
+    # The second holder is back at 20, the survivor leaves at 25.8, and the notice arrives at 26.
+    monkeypatch.syspath_prepend(AUDIT)
+    from judge.truth import Truth
+    from judge.verifying import judge_survivors
+    from verdict import Verdict
+
+    run = {"kind": "peer", "started": 0, "ready": 0, "spans": [[0, None, 0, 1]], "paused": [], "position": 0}
+    ends = {"survivor": (25.8, "term"), "second": (None, None)}
+    nodes = [{**run, "peer": name, "host": name, "ended": at, "ended_by": how} for name, (at, how) in ends.items()]
+    notes = [{"event": "unverified", "blocks": [[0, 1]]}, {"event": "route", "chain": [["survivor", 0, 1]]}]
+    session = {"id": 0, "tag": "", "via": "stream", "host": "gw", "client": 2, "asked": asked, "began": began}
+    session["notes"] = [{**note, "at": 26, "after": 0} for note in notes]
+    cut = {"a": ["second"], "b": None, "t0": 10, "t1": 20}
+    verdict, record = Verdict(), {"blocks": 1, "nodes": nodes, "cuts": [cut], "late": [], "sessions": [session]}
+    judge_survivors(verdict, Truth(record), session)
+    assert verdict.count("86") == breaches

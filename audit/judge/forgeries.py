@@ -136,6 +136,24 @@ def forgeries(record):
             if n["peer"] == third:
                 n["spans"][0][2:] = [4, 8]
 
+    def fall_back_in_the_opening(r, survivor_is_away):
+        """The notice comes as the stream begins, 20 s late. The others had been cut off, but were back 6 s before the request."""
+        s = by_default(r, unverified_field=[[0, 4]])
+        route, asked = s["notes"][0]["chain"], s["asked"] + 20
+        delay(s, 40, index=0)
+        s.update(asked=asked, began=asked + 20)
+        s["notes"] = [{"at": s["began"], "after": 0, **n} for n in ({"event": "unverified", "blocks": [[0, 4]]}, {"event": "route", "chain": route})]
+        for n in holders(r, 0):
+            n.update(ended=None, ended_by=None, exited=None)
+            n["spans"][0][1] = None
+        hosts = sorted({n["host"] for n in holders(r, 0) if n["peer"] != route[0][0]})
+        r["cuts"].append(dict(a=hosts, b=None, t0=asked - 14, t1=asked - 6))
+        if survivor_is_away:
+            # Only one other is left, so that the count of holders is right.
+            for n in holders(r, 0):
+                n["spans"][0][2:] = [4, 8] if n["host"] in hosts[1:] else [0, 4]
+            r["cuts"].append(dict(a=[n["host"] for n in holders(r, 0) if n["host"] not in hosts], b=None, t0=asked - 5, t1=asked + 20))
+
     def fall_back_on_a_liar(r, in_another=False):
         s, survivor, earlier = fall_back(r, "others")
         teller = next(it for it in r["sessions"] if it["client"] == s["client"] and (it is not s) == in_another)
@@ -254,6 +272,8 @@ def forgeries(record):
         ("85", "a refusal beside a sole holder", lambda r: (refuse(by_default(r), "no_holder"), sole_holder(r))),
         ("86", "a fallback beside a second holder", lambda r: by_default(r, told=[[0, 4]], unverified_field=[[0, 4]])),
         ("86", "a fallback on the holder that was away", fall_back_on_the_absent),
+        ("86", "a fallback that was kept back, beside a second holder", lambda r: fall_back_in_the_opening(r, False)),
+        ("86", "a fallback that was kept back, on the holder that was away", lambda r: fall_back_in_the_opening(r, True)),
         ("86", "a fallback on a liar", fall_back_on_a_liar),
         ("86", "a fallback on a liar that another session has named", lambda r: fall_back_on_a_liar(r, in_another=True)),
         ("86", "a fallback in a dispute", fall_back_in_a_dispute),

@@ -1,10 +1,11 @@
 """Verifying by default: each block of each token has a witness, or the answer names it, and then it had no second holder."""
 
 from itertools import pairwise
+from math import ceil
 
 from verdict import Verdict
 
-from .limits import ADVERT_S, AWAY_S, FOREVER, STALE_S
+from .limits import ADVERT_S, AWAY_S, FOREVER, SLACK_S, STALE_S
 from .needs import Json, blocks_in, is_verified, notices, unverified
 from .truth import Truth
 
@@ -54,11 +55,10 @@ def judge_telling(v: Verdict, truth: Truth, s: Json) -> None:
 def judge_fallback(v: Verdict, truth: Truth, s: Json) -> None:
     """A block stays unverified, so only the time of its first naming counts. An answer that is not streamed does not give that time."""
     for block in unverified(s):
-        times = [n["at"] for n in notices(s, "unverified") if block in blocks_in(n["blocks"])][:1] or [s["asked"], s["ended"]]
-        lo = times[0] - STALE_S - truth.late(times[0] - STALE_S, times[0])
-        holders = {it for it in must_count(truth, block, lo, times[-1]) if not was_away(truth, s["host"], it, block, lo, times[-1])}
-        example = f"block {block} at {times[-1]:.1f}".format
-        v.hold("86", len(holders) < 2, "a block that has a second holder was served unverified", s, example)
+        naming = next((n for n in notices(s, "unverified") if block in blocks_in(n["blocks"])), None)
+        spells = [(t, t) for t in moments(s, naming)] if naming else [(s["asked"], s["ended"])]
+        is_true = any(len(present(truth, s, block, *spell)) < 2 for spell in spells)
+        v.hold("86", is_true, "a block that has a second holder was served unverified", s, f"block {block} at {spells[0][1]:.1f}".format)
 
 
 def judge_survivors(v: Verdict, truth: Truth, s: Json) -> None:
@@ -76,9 +76,23 @@ def judge_survivors(v: Verdict, truth: Truth, s: Json) -> None:
             # These chains answer a later fault.
             continue
         others, example = must_count(truth, block, lo, hi) - survivors, f"block {block} at {at:.1f}".format
-        are_away = all(was_away(truth, s["host"], it, block, lo, hi) for it in others)
+        are_away = any(present(truth, s, block, t, t + hi - at) <= survivors for t in moments(s, notes[0]))
         v.hold("86", are_away, "a fallback that left out a holder which was not away", s, example)
         v.hold("86", not (others and survivors & disputed(truth, s, at)), "a fallback on a holder that had lied or been in a dispute", s, example)
+
+
+def moments(s: Json, notice: Json) -> list[float]:
+    """When its client can have given a notice, the latest first. A gateway keeps notices back until the stream begins."""
+    at = notice["at"]
+    if s["via"] != "stream" or notice["after"] or at > s["began"] + SLACK_S:
+        return [at]
+    return [at, *reversed(range(ceil(s["asked"]), ceil(at))), s["asked"]]
+
+
+def present(truth: Truth, s: Json, block: int, start: float, hi: float) -> set[str]:
+    """The holders that its client had to count on from `start` to `hi`."""
+    lo = start - STALE_S - truth.late(start - STALE_S, start)
+    return {it for it in must_count(truth, block, lo, hi) if not was_away(truth, s["host"], it, block, lo, hi)}
 
 
 def first_chains(notes: list[Json]) -> list[Json]:
