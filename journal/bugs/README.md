@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 629
+## Fixed: 633
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A new holder gave starving sessions no head start if the others had KV cache to spare](admission-no-head-start-beside-spare-kv-cache.md)
 - [Sessions that had been hung up still saturated their peer](admission-sessions-that-were-hung-up-saturate-a-peer.md)
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
+- [The audit dated a fallback by when its notice arrived](audit-a-fallback-was-dated-by-its-arrival.md)
 - [The audit excused waits and refusals where room was not short](audit-a-shortage-was-taken-on-trust.md)
 - [The audit let a session fall back on a liar, or on the holder that was away](audit-any-holder-could-be-the-survivor.md)
 - [The audit's intruder sent adverts that no node could read](audit-the-intruder-s-adverts-were-malformed.md)
@@ -223,6 +224,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Settings that were typed while the page connected were overwritten](dashboard-early-settings-are-overwritten.md)
 - [Beside a chat, the dashboard hid each peer's speed, device and contribution](dashboard-hid-contributions.md)
 - [A poem's lines, and HTML with no fence, ran together](dashboard-lines-run-together.md)
+- [The dashboard showed the year 1999 as 2025](dashboard-markdown-changes-numbers.md)
 - [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
@@ -296,6 +298,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
+- [The GPU's tests failed on a machine with CUDA and no lavapipe](gpu-tests-on-cuda-needed-lavapipe.md)
 - [Llama's call came back as text if words came before it](grammar-a-bare-call-after-words-is-text.md)
 - [In tags, a bounded string swallowed its closing tag](grammar-a-bounded-string-swallows-its-tag.md)
 - [A call had to look exactly as its template writes one](grammar-a-call-must-look-as-its-template-writes-it.md)
@@ -620,6 +623,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Two fault tests could kill their peer after some answers had ended](tests-a-kill-after-the-answer-s-end.md)
 - [A test of verifying failed when its session escaped the liar](tests-a-session-escaped-its-liar.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
+- [A dashboard test regenerated the wrong answer on a busy machine](tests-dashboard-regenerated-the-wrong-answer.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Three tests would have passed without meeting their fault, and comebacks were tried only unverified](tests-passed-without-their-fault.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
