@@ -50,4 +50,4 @@ In most of the failures that are left, one block keeps a single holder for minut
 | A peer stays unless two holders of each of its blocks have no intent. | All 40 runs failed. |
 | A draining peer stays if its own blocks have become thin. | No gain here. With a tenth of the main job it changed none of the six runs, of 52, that refused four to seven sessions. None of the 52 refused the ten at which that test fails. |
 
-Sixty equal peers that join together with gossip are still uneven by two holders after 25 s, in 2 of 70 redraws of that test. That is not mended.
+Sixty equal peers that join together with gossip are still uneven by two holders after 25 s, in 2 of 70 redraws of that test. That was [mended later](bugs/k98a-a-crowd-joins-unevenly.md).

@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 59
+## Open: 58
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -36,7 +36,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
 - [K20. A dispute that nobody can decide is still replayed, and may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
-- [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
 - [A client takes an answer to a sync that it never asked for](membership-a-client-takes-a-sync-that-it-never-asked-for.md)
 - [One liar can falsify its shard in a listing](membership-one-liar-falsifies-a-shard-s-listing.md)
@@ -64,7 +63,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 619
+## Fixed: 620
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -366,6 +365,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K105. Peers in shards of 50 never stopped moving](k105-small-shards-never-settle.md)
 - [A removed key worked for as long as its file kept changing](keys-a-removed-key-outlasts-a-busy-file.md)
 - [A keys file that was empty for a moment reset all usage](keys-a-slow-save-resets-usage.md)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use relay_lab::history::{End, History};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
@@ -46,11 +47,9 @@ pub fn joiners_cover_evenly(counts: &[u32], seeds: Range<u64>) {
     }
 }
 
-// Known issue: journal/bugs/k98a-a-crowd-joins-unevenly.md
 #[test]
-#[should_panic(expected = "60 peers, seed")]
 fn sixty_peers_that_join_together_are_even_on_every_seed() {
-    joiners_cover_evenly(&[60], 5..500);
+    (5..500).into_par_iter().for_each(|seed| joiners_cover_evenly(&[60], seed..seed + 1));
 }
 
 /// `relay plan` promises these peers a standby for each block.

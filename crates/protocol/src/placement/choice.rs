@@ -49,6 +49,8 @@ enum Intents {
     MayComeTrue,
     /// Those of peers with lower ids come true, and the rest do not.
     LowerIdsWin,
+    /// The same within this span. Those who want other blocks may get them.
+    LowerIdsWinIn(Span),
     /// Any intent may yet be dropped, so nobody gives up blocks on the strength of intents alone.
     Ignored,
 }
@@ -69,19 +71,17 @@ impl<'a> Situation<'a> {
 
     /// Another span for a joining peer that has announced `target`, if peers with lower ids have taken that.
     pub fn rechoose(&self, target: Span, rng: &mut Rng) -> Option<Span> {
-        let [ahead, all] = [Intents::LowerIdsWin, Intents::MayComeTrue].map(|it| self.coverage(it));
-        let shortlist = self.shortlist(target.len());
-        let best = all.best_of(&shortlist, target.len(), rng);
-        let is_better =
-            |view: &Coverage| view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
+        let (view, shortlist) = (self.coverage(Intents::LowerIdsWinIn(target)), self.shortlist(target.len()));
+        let best = view.best_of(&shortlist, target.len(), rng);
+        let is_better = view.worth_to_newcomer(best) > RECHOOSE_GAIN * view.worth_to_newcomer(target);
         // Once seams decide, a peer may have built on any intent, and only its like would choose as it does.
         let rivalry = |other: &&Advert| match weight(self.me, other, target, self.position_bytes) {
-            weight if all.has_seams() => likeness(weight),
+            weight if view.has_seams() => likeness(weight),
             _ => 1.0,
         };
         let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
         let rivals = rivals.map(rivalry).sum::<f32>().round() as usize;
-        (!self.is_stale && is_better(&ahead) && (!all.has_seams() || is_better(&all)))
+        (!self.is_stale && is_better)
             .then(|| self.best_after_rivals(&shortlist, target.len(), rivals.min(MAX_RIVALS), rng))
     }
 
@@ -288,7 +288,14 @@ impl<'a> Situation<'a> {
         self.others.iter().flat_map(move |&other| {
             let is_ahead = intents == Intents::LowerIdsWin && other.contact.id < self.me.contact.id;
             let is_going = other.next.is_some() && is_ahead || is_under_way(other);
-            let next = other.next.filter(|_| is_going || intents == Intents::MayComeTrue);
+            let may_go = |next: Span| match intents {
+                // A joining peer closes a gap at no cost, and most of those that would move there then stay.
+                _ if self.me.span.is_empty() && !other.span.is_empty() => false,
+                Intents::MayComeTrue => true,
+                Intents::LowerIdsWinIn(span) => other.contact.id < self.me.contact.id || !next.overlaps(span),
+                Intents::LowerIdsWin | Intents::Ignored => false,
+            };
+            let next = other.next.filter(|&next| is_going || may_go(next));
             next.into_iter().chain((!is_going).then_some(other.span)).map(move |span| (span, other))
         })
     }
