@@ -31,3 +31,12 @@ Sixty peers on 12 spans, simulated, after 25 s. The seeds are the test's first f
 | The first change, and always the best span, with no rivals supposed. | 41% of 128 were uneven. |
 
 **Test.** `sixty_peers_that_join_together_are_even_on_every_seed` in `crates/lab/tests/simulation/placement.rs`.
+
+**Cost.** Perhaps 1% of the main job's pace. These are means and their standard errors on `lanternfish.toml`, simulated with 200 sessions, no events and 40 s measured. No promise broke in any run.
+
+| | runs | hops | `pace_p50` | `pace_p99` |
+| --- | --- | --- | --- | --- |
+| before | 21 | 8.46 ± 0.07 | 201.3 ± 0.9 | 218.3 ± 1.7 |
+| before, on other draws | 16 | 8.52 ± 0.07 | 202.3 ± 1.1 | 217.5 ± 2.1 |
+| **after** | 21 | 8.52 ± 0.08 | 203.6 ± 0.9 | 221.5 ± 2.1 |
+| after, with the old comparison once there are seams | 21 | 8.53 ± 0.06 | 203.9 ± 0.9 | 221.9 ± 2.9 |
