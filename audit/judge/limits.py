@@ -7,6 +7,7 @@ RELAY_LOSS_S = 3  # in which a peer notices a silent relay (promise 59)
 DIAL_S = 5  # after which a node gives up a dial
 ADVERT_S = 240  # for which a dead peer still counts as a second holder (promise 86)
 AWAY_S = 3  # for which one must have been out of reach, for a client to miss it for 4 s (promise 113)
+UNNOTICED_S = 1  # for which a client can still count on a holder that has fallen silent
 LONG_PREFILL_S = 10  # a prompt that alone takes this long through idle peers is "long by itself"
 FORGET_S = 30  # the documents give no figure for how long `status` may list a dead peer
 FOREVER = 1e9

@@ -5,7 +5,7 @@ from math import ceil
 
 from verdict import Verdict
 
-from .limits import ADVERT_S, AWAY_S, FOREVER, SLACK_S, STALE_S
+from .limits import ADVERT_S, AWAY_S, FOREVER, SLACK_S, STALE_S, UNNOTICED_S
 from .needs import Json, blocks_in, is_verified, notices, unverified
 from .truth import Truth
 
@@ -77,8 +77,16 @@ def judge_survivors(v: Verdict, truth: Truth, s: Json) -> None:
             continue
         others, example = must_count(truth, block, lo, hi) - survivors, f"block {block} at {at:.1f}".format
         are_away = any(present(truth, s, block, t, t + hi - at) <= survivors for t in moments(s, notes[0]))
+        # Its survivor may have just fallen silent, unknown to the client. Then these chains answer that fault.
+        are_away |= any(present(truth, s, block, at, at) == {it} for it in just_silent(truth, s["host"], block, at))
         v.hold("86", are_away, "a fallback that left out a holder which was not away", s, example)
         v.hold("86", not (others and survivors & disputed(truth, s, at)), "a fallback on a holder that had lied or been in a dispute", s, example)
+
+
+def just_silent(truth: Truth, host: str, block: int, at: float) -> set[str]:
+    """The holders that still run, and that this machine reached a moment before but no longer does."""
+    before, now = ({it["peer"] for it in truth.view(host, t)[block]} for t in (at - UNNOTICED_S, at))
+    return (before - now) & served(truth, block, at, at)
 
 
 def moments(s: Json, notice: Json) -> list[float]:

@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 633
+## Fixed: 634
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three restarts made first tokens 3 s slower, for minutes](admission-three-restarts-delay-first-tokens.md)
 - [The audit dated a fallback by when its notice arrived](audit-a-fallback-was-dated-by-its-arrival.md)
 - [The audit excused waits and refusals where room was not short](audit-a-shortage-was-taken-on-trust.md)
+- [The audit blamed a client whose survivor had just fallen silent](audit-a-survivor-that-had-just-fallen-silent.md)
 - [The audit let a session fall back on a liar, or on the holder that was away](audit-any-holder-could-be-the-survivor.md)
 - [The audit's intruder sent adverts that no node could read](audit-the-intruder-s-adverts-were-malformed.md)
 - [A request whose schema had another order kept its old answer](batch-a-changed-request-keeps-its-answer.md)

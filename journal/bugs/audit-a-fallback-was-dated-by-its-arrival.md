@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** the world `two_holders`, which broke promise 86 for one session in CI. That record was lost, so it is an inference that this was its cause.
+**Found by** the world `two_holders`, which broke promise 86 for one session in CI. That record was lost. This was taken for its cause, and [was not](audit-a-survivor-that-had-just-fallen-silent.md).
 
 **How it showed.** "A fallback that left out a holder which was not away", while the count of holders passed. So the survivor had itself left or been away, which a flapping second holder alone does not explain.
 It did not recur in 4 runs of that world. Of 35 runs of worlds with more such faults, one broke 86, in two sessions and by both checks.
