@@ -13,7 +13,7 @@ Simulated, with [the new bids](bids.md). `friends` has five seeds on either tran
 
 | at the defaults | `pace_p50`, ms | `pace_p99`, ms | refused | waits beyond the limit | late first tokens | CPU a run, s |
 | --- | --- | --- | --- | --- | --- | --- |
-| the main job | 383 to 389 | 522 to 563 | 3% to 8% | see below | | 2,900 |
+| the main job | 383 to 389 | 522 to 563 | 3% to 8% | see below | | 3,500 |
 | `agents` | 184 to 257 | infinite | 17% to 19% | 13, 2, 13 | 10, 13, 10 | 130 |
 | `friends` | 226 to 287 | 428 to 694 | 1% to 6% | 0 to 7 | 0 | 10 |
 | `chats`, 150 conversations | 200 to 268 | 386 to 533 | 0 to 2% | 0 | 0 | 250 |
@@ -26,7 +26,7 @@ one run of it decides little: use `--against`.
 
 | option | |
 | --- | --- |
-| `chats` and `herd` at their full size | by the main job's ratio, 7,500 s more for each run of the gate. Not run |
+| `chats` and `herd` at their full size | by the main job's ratio, 7,400 s for each run of the gate. Not run |
 | a quarter of the peers, with a quarter of the load | refused 91% and 96%, and so showed little but refusals. Unverified, that `chats` refused 12% to 28%, where the whole refuses nobody |
 | **a quarter of the peers, with 40% and 60% of that load** | chosen |
 

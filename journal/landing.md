@@ -78,3 +78,18 @@ settings, and `--against` could not build it for older commits. It was not built
 
 **Five seeds.** A scenario left the list of breakers after ten clean seeds, which for `overload` are 17 core-hours. They were never run, and so it was allowed 111 broken
 promises. Five now do. The price is that a scenario which is off the list, and breaks a promise, has the gate run up to ten further seeds.
+
+## The first runs
+
+All were on 32 cores that other work had filled several times over, so they say little of a quiet machine.
+
+| run | took | |
+| --- | --- | --- |
+| a cold debug build, with no debug information | 2 min 12 s, for 4.4 GB | with line tables it took 13 GB |
+| all of `.ci/run` at 0367da8e, with no result kept | 43 min, of which `scripts/test` took 14 | the gate passed, and four tests failed |
+| Python's tests, on 8 or 12 cores of their own | 479 to 508 s | |
+
+The four were a fault of a merge, a test whose model a new rule steered elsewhere, a race in a browser test, and [a race in the audit's judge](bugs/audit-a-survivor-that-had-just-fallen-silent.md).
+With eight branches at work, a round of the quick lane took 15 minutes, and the first batches were merged by hand and tested together. So the queue has yet to find a true culprit in this repository.
+
+Keep the record of a test that fails in a lane. pytest removes all but its last three folders, and two wrong causes were mended for want of one.

@@ -63,9 +63,10 @@ def test_a_fallback_is_judged_by_when_it_can_have_been_decided(monkeypatch, aske
 
 
 @pytest.mark.parametrize(
-    ("away_s", "silent_s", "is_killed", "breaches"), [(4.1, 0.014, False, 0), (4.1, 1.5, False, 1), (2, 0.014, False, 1), (4.1, 0.014, True, 1)]
+    ("away_s", "silent_s", "fate", "breaches"),
+    [(4.1, 0.014, "cut", 0), (4.1, 1.5, "cut", 1), (2, 0.014, "cut", 1), (4.1, 0.014, "killed", 1), (4.1, 0.014, "cut, and a liar", 1)],
 )
-def test_a_fallback_may_have_counted_on_a_holder_that_has_just_fallen_silent(monkeypatch, away_s, silent_s, is_killed, breaches):
+def test_a_fallback_may_have_counted_on_a_holder_that_has_just_fallen_silent(monkeypatch, away_s, silent_s, fate, breaches):
     # The notice arrives at 20. The first holder has been back for half a second, and its chain follows. The second has been lost for `silent_s`.
     monkeypatch.syspath_prepend(AUDIT)
     from judge.truth import Truth
@@ -75,12 +76,14 @@ def test_a_fallback_may_have_counted_on_a_holder_that_has_just_fallen_silent(mon
     run = {"kind": "peer", "started": 0, "ready": 0, "spans": [[0, None, 0, 1]], "paused": [], "position": 0}
     nodes = [{**run, "peer": name, "host": name, "ended": None, "ended_by": None, "exited": None} for name in ["first", "second"]]
     cuts = [{"a": ["first"], "b": None, "t0": 19.5 - away_s, "t1": 19.5}]
-    if is_killed:
+    if fate == "killed":
         nodes[1].update(ended=20 - silent_s, exited=20 - silent_s, ended_by="kill")
     else:
         cuts.append({"a": ["second"], "b": None, "t0": 20 - silent_s, "t1": 40})
     session = {"id": 0, "tag": "", "via": "stream", "host": "gw", "client": 2, "asked": 1, "began": 2}
     session["notes"] = [{"event": "unverified", "blocks": [[0, 1]], "at": 20, "after": 9}, {"event": "route", "chain": [["first", 0, 1]], "at": 21, "after": 9}]
+    if "liar" in fate:
+        session["notes"].insert(0, {"event": "liar", "peer": "second", "at": 16, "after": 9})
     verdict, record = Verdict(), {"blocks": 1, "nodes": nodes, "cuts": cuts, "late": [], "sessions": [session]}
     judge_survivors(verdict, Truth(record), session)
     assert verdict.count("86") == breaches

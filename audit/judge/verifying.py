@@ -78,7 +78,8 @@ def judge_survivors(v: Verdict, truth: Truth, s: Json) -> None:
         others, example = must_count(truth, block, lo, hi) - survivors, f"block {block} at {at:.1f}".format
         are_away = any(present(truth, s, block, t, t + hi - at) <= survivors for t in moments(s, notes[0]))
         # Its survivor may have just fallen silent, unknown to the client. Then these chains answer that fault.
-        are_away |= any(present(truth, s, block, at, at) == {it} for it in just_silent(truth, s["host"], block, at))
+        silent = just_silent(truth, s["host"], block, at)
+        are_away = are_away or any(present(truth, s, block, at, at) == {it} and it not in disputed(truth, s, at) for it in silent)
         v.hold("86", are_away, "a fallback that left out a holder which was not away", s, example)
         v.hold("86", not (others and survivors & disputed(truth, s, at)), "a fallback on a holder that had lied or been in a dispute", s, example)
 

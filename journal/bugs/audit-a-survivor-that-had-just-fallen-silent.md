@@ -11,6 +11,7 @@ notice arrived. So the first chains after the notice used the first holder, whic
 the first. So it was a race of milliseconds, in which the clients did the same either way.
 
 **Fix.** A fallback is also true if all holders but one were away, by the same rule as before, and that one still runs and fell silent in the last second. A holder that was killed does not count, since a client hears of that at once.
+Nor does one that had lied or been in a dispute: the first form of this rule excused that, which an independent check found by forging the record.
 
 **Wrong guesses.** Three faults of connections, and [the dating of a notice](audit-a-fallback-was-dated-by-its-arrival.md). Each was real, and none was this. They were found without the failing run's record.
 
