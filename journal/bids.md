@@ -43,7 +43,15 @@ Both are 0aefd0c2 with the gauge's fix, simulated with the real transport and re
 
 The four verified worlds count as full, so both builds sell no drafts there once they have filled: each had 1.00 tokens a trip. The builds can differ only by what the first seconds leave behind.
 Yet all seven runs of the last three rows broke more.
-Such worlds vary that much by themselves: one build broke 1, 22 and 72 on three seeds of [`herd-defaults`](defaults-gated.md). It has not been shown that the rise is chance.
+So they were run on further seeds, with 0367da8e as the build before.
+
+| broken | before | after |
+| --- | --- | --- |
+| [`herd-defaults`](defaults-gated.md), seeds 1 to 3 | 84, 51, 1 | 22, 72, 1 |
+| `agents-defaults`, seeds 1 to 3 | 17, 12, 23 | 24, 16, 24 |
+| the same, the twelve of seeds 11 to 23 that ended first: the mean | 16.3 | 16.9, with six higher and six lower |
+
+The twelve show no rise. Over all eighteen seeds of `agents-defaults` the mean is 16.7 before and 18.2 after, so a small one is not ruled out.
 
 ## What stands in the way
 

@@ -55,3 +55,20 @@ A peer that computes all the time is not yet full, since a batch takes further r
   chains leave their region, each token waits for the slower of two, and finding a route takes five times as long.
 
 So the defaults are where the time is: 562 ms against 231. The peers must be given less to do, which means one pipeline and fewer copies, and "full" must follow from what repairs need.
+
+## As 700 processes
+
+Unverified, on 32 cores with `--settle-s 30 --set tail_s=60`, the two builds in turn. Timers were 45 to 96 ms late at the 99th percentile, so the promises count and the paces do not.
+No token was wrong.
+
+| seeds 9811 to 9813 | 950f130b | 0367da8e |
+| --- | --- | --- |
+| broken promises | 3, 3, 2 | **18**, 0, 0 |
+| of them, a false `no_holder` | 2, 3, 1 | **2**, 0, 0 |
+| `pace_p99`, ms | 569, 590, 522 | 745, 518, 449 |
+| `pause_p99`, s | 5.4, 5.9, 4.8 | 10.0, 6.2, 5.7 |
+| CPU a token, ms | 7.7, 7.2, 7.5 | 8.0, 7.1, 6.9 |
+| the cores' wait for their host, s | 175, 178, 72 | 559, 45, 43 |
+
+**This is a miss.** The run that broke 18, of which 15 were long waits, lost three times as much CPU to its host as any other. But it still had false notices, so [the late client's proof](late-proofs.md) does not end them all.
+This machine was slower than those of earlier runs, at 7 ms a token for 5.5, and its cores were about 90% busy over a whole run. The gauge's fix did not shorten the pauses here, as it had on a faster one.
