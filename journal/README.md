@@ -62,6 +62,7 @@ Read these first, in this order.
 | | decided |
 | --- | --- |
 | [network](network.md) | how libp2p is driven |
+| [client-buckets](client-buckets.md) | a client has small buckets, and swaps the nearest peers in before each lookup |
 | [detours](detours.md) | links are kept, and relayed peers pass circuits on, when no relay is left |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
@@ -82,6 +83,7 @@ Read these first, in this order.
 | [verify-by-default](verify-by-default.md) | who counts as a second holder, how a sole holder is passed, and verified follow-ups |
 | [public-swarms](public-swarms.md) | how a client tells that a swarm is public, and how it tells the user of unverified blocks |
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
+| [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
@@ -110,6 +112,7 @@ Read these first, in this order.
 | [cold-steps](cold-steps.md) | huge pages for KV caches, and kernels that fetch ahead for each other |
 | [codebooks](codebooks.md) | IQ2 and IQ3 stay as small as their files, and are looked up at each multiplication |
 | [gpu](gpu.md) | embedded PTX with the bits of the CPU, a span to a call, and an interpreter in place of the driver for tests |
+| [gpu-latency](gpu-latency.md) | routers, long contexts and products fetch ahead, and experts share a read among up to 32 rows |
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
@@ -158,6 +161,7 @@ Read these first, in this order.
 | | holds |
 | --- | --- |
 | [audit](audit.md) | the promises, checked from outside |
+| [new-families-under-faults](new-families-under-faults.md) | the recurrent cache and the newest families, tried with faults and with other settings |
 | [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
