@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 634
+## Fixed: 635
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -698,6 +698,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer with `--model URL` could not restart while that server was down](weights-no-restart-while-the-server-is-down.md)
 - [A founder stopped passing weights on, in silence, when the file's ETag changed](weights-not-passed-on-after-a-new-etag.md)
 - [A peer could not make room, since it never deleted the embedding or the head](weights-the-embedding-never-makes-room.md)
+- [Names, commits, refusals and outages of the Hub](weights-the-hub-as-people-use-it.md)
 - [After a failed sync, the next start served weights that were not on the disk](weights-trusted-after-a-failed-sync.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
 - [YaRN, added as Qwen's model cards say, did not lengthen the context](yarn-does-not-lengthen-the-context.md)

@@ -14,6 +14,8 @@ pub enum ModelError {
     Unknown { name: String },
     #[error("cannot use {}: {problem}", path.display())]
     Unusable { path: PathBuf, problem: String },
+    #[error("cannot reach {}: {problem}", path.display())]
+    Unreachable { path: PathBuf, problem: String },
     #[error("cannot use the model's tokenizer: {problem}")]
     Tokenizer { problem: String },
     #[error("cannot use the swarm's manifest: {problem}")]

@@ -40,6 +40,7 @@ mod finite;
 pub mod gumbel;
 mod hashed;
 pub mod http;
+mod hub_name;
 mod info;
 mod intervention;
 mod known_answer;

@@ -1,6 +1,7 @@
 //! How a model is named on the command line and between peers.
 
 use crate::ModelError;
+use crate::hub_name::HubName;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fmt, str::FromStr};
@@ -36,21 +37,13 @@ impl ModelSpec {
     }
 }
 
-/// Whether `name` has the form of [`ModelSpec::Hub`]. It is still a path if a local folder has the owner's name.
-fn is_hub_name(name: &str) -> bool {
-    let is_word = |word: &str| {
-        word.starts_with(char::is_alphanumeric)
-            && word.chars().all(|c| c.is_alphanumeric() || "-_.@:".contains(c))
-    };
-    match name.splitn(3, '/').collect::<Vec<_>>()[..] {
-        [owner, repository, ref file @ ..] => {
-            is_word(owner)
-                && !owner.contains(':')
-                && is_word(repository)
-                && file.is_empty() != name.ends_with(".gguf")
-        }
-        _ => false,
-    }
+/// The [`ModelSpec::Hub`] that `name` is, bare or as the Hub's client, llama.cpp or Ollama write it. It is still a path if a local
+/// folder has the name of its first part.
+fn on_hub(name: &str) -> Option<ModelSpec> {
+    let is_local = name.split('/').next().is_some_and(|first| Path::new(first).exists());
+    let starts = ["hf://", "hf:", "hf.co/", "huggingface.co/", ""];
+    let rest = starts.into_iter().find_map(|start| name.strip_prefix(start)).filter(|_| !is_local)?;
+    HubName::parse(rest).map(|_| ModelSpec::Hub(rest.into()))
 }
 
 impl FromStr for ModelSpec {
@@ -61,12 +54,7 @@ impl FromStr for ModelSpec {
             Some(("seeded", Ok(blocks @ 1..))) => Ok(Self::Seeded(blocks)),
             Some(("hashed", Ok(blocks @ 1..))) => Ok(Self::Hashed(blocks)),
             Some(("http" | "https", _)) => Ok(Self::Url(name.into())),
-            Some(("hf", _)) if is_hub_name(&name[3..]) => Ok(Self::Hub(name[3..].into())),
-            _ if is_hub_name(name)
-                && !name.split('/').next().is_some_and(|owner| Path::new(owner).exists()) =>
-            {
-                Ok(Self::Hub(name.into()))
-            }
+            _ if let Some(spec) = on_hub(name) => Ok(spec),
             _ if name.ends_with(".gguf") || Path::new(name).exists() => Ok(Self::Path(name.into())),
             _ => Err(ModelError::Unknown { name: name.to_owned() }),
         }

@@ -44,6 +44,9 @@ impl Code {
                 _ => Code::Failed,
             });
         }
+        if let Some(ModelError::Unreachable { .. }) = cause.downcast_ref() {
+            return Some(Code::Unreachable);
+        }
         if let Some(error) = cause.downcast_ref() {
             return (!matches!(
                 error,

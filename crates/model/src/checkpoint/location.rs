@@ -2,10 +2,11 @@
 
 use super::files::{Folder, check_plain};
 use super::gguf::split_name;
+use super::hub::Hub;
+use super::line::Line;
 use super::web::WebFolder;
-use serde_json::Value;
+use crate::hub_name::HubName;
 use std::collections::BTreeSet;
-use std::env;
 use std::path::Path;
 
 /// For a folder at the root of its server.
@@ -17,13 +18,8 @@ pub struct Location {
     pub gguf: Option<String>,
     /// What to call the model.
     pub name: String,
-}
-
-/// The Hugging Face Hub, or a mirror of it.
-struct Hub {
-    /// Ends in a slash.
-    endpoint: String,
-    token: Option<String>,
+    /// Of a repository on the Hub. All its files are read there.
+    pub commit: Option<String>,
 }
 
 impl Location {
@@ -31,91 +27,72 @@ impl Location {
         let last = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         if path.is_dir() {
             let name = last(&path.canonicalize().unwrap_or_else(|_| path.into()));
-            return Location { folder: Folder::Disk(path.into()), gguf: None, name };
+            return Location { folder: Folder::Disk(path.into()), gguf: None, name, commit: None };
         }
         Location::of_gguf(Folder::Disk(path.parent().unwrap_or(path).into()), &last(path))
     }
 
-    pub fn at_url(url: &str) -> Location {
+    /// On the Hub its files are read at `commit`, or else at the latest.
+    pub fn at_url(url: &str, commit: Option<&str>, line: &Line) -> Result<Location, String> {
         let url = url.split('#').next().unwrap_or(url);
         let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
-        let hub = Hub::from_environment();
-        let token = hub.token.filter(|_| url.starts_with(&hub.endpoint));
-        let folder = |prefix: &str| Folder::Web(WebFolder::new(format!("{prefix}/"), query.into(), token));
-        let path = path.trim_end_matches("config.json").trim_end_matches('/');
-        match path.rsplit_once('/').unwrap_or_default() {
-            // The name is told to everyone, so it never comes from the user, the password or the host.
-            ("http:/" | "https:/", _) => Location { folder: folder(path), gguf: None, name: UNNAMED.into() },
-            (prefix, file) if file.ends_with(".gguf") => Location::of_gguf(folder(prefix), file),
-            (_, last) => Location { folder: folder(path), gguf: None, name: last.into() },
+        if let Some((hub, page)) = Hub::of_url(path, line)
+            && let Some(name) = HubName::of_page(page)
+        {
+            return Location::on_hub(&hub, &name, commit);
         }
+        let path = path.trim_end_matches("config.json").trim_end_matches('/');
+        let (prefix, gguf, name) = match path.rsplit_once('/').unwrap_or_default() {
+            // The name is told to everyone, so it never comes from the user, the password or the host.
+            ("http:/" | "https:/", _) => (path, None, UNNAMED),
+            (prefix, file) if file.ends_with(".gguf") => (prefix, Some(file.into()), stem(file)),
+            (_, last) => (path, None, last),
+        };
+        let prefix = format!("{prefix}/");
+        let (folder, commit) = match Hub::of_url(&prefix, line) {
+            Some((hub, path)) => hub.folder_at(path, query, commit)?,
+            None => (WebFolder::new(prefix, query.into(), None, line), None),
+        };
+        Ok(Location { folder: Folder::Web(folder), gguf, name: name.into(), commit })
     }
 
-    /// `OWNER/REPOSITORY`, perhaps with `@REVISION`, and then perhaps `/FILE.gguf` or `:QUANTISATION`.
-    /// All files are read at one commit, which it returns: the given one, or else the revision's latest.
-    pub fn on_hub(name: &str, commit: Option<&str>) -> Result<(Location, Option<String>), String> {
-        let (name, quantisation) = name.split_once(':').map_or((name, None), |(name, tag)| (name, Some(tag)));
-        let mut pieces = name.splitn(3, '/');
-        let (owner, repository) = (pieces.next().unwrap_or_default(), pieces.next().unwrap_or_default());
-        let (repository, revision) = repository.split_once('@').unwrap_or((repository, "main"));
-
-        let hub = Hub::from_environment();
-        let path = |revision: &str| format!("{owner}/{repository}/resolve/{revision}/");
-        let named = hub.folder(&path(revision));
-        let commit = commit.map(String::from).or_else(|| named.commit());
-        let folder =
-            Folder::Web(named.pinned_to(commit.as_deref().map(|it| hub.endpoint.clone() + &path(it))));
-        if let Some(file) = pieces.next() {
-            return Ok((Location::of_gguf(folder, file), commit));
+    /// Its files are read at `commit`, or else at the latest.
+    pub fn on_hub(hub: &Hub, name: &HubName, commit: Option<&str>) -> Result<Location, String> {
+        let (folder, commit) = hub.repository(name, commit)?;
+        let folder = Folder::Web(folder);
+        if let Some(file) = name.file {
+            return Ok(Location { commit, ..Location::of_gguf(folder, file) });
         }
-        // A repository of GGUF files may have a `config.json` too.
+        // A repository of GGUF files may have these two as well.
         let has = |name| folder.text(name).map(|text| text.is_some());
-        if quantisation.is_none() && has("config.json")? && has("tokenizer_config.json")? {
-            return Ok((Location { folder, gguf: None, name: repository.into() }, commit));
+        let has_settings =
+            name.quantisation.is_none() && has("config.json")? && has("tokenizer_config.json")?;
+        // A mirror need not list the files of a folder.
+        let listed = hub.list(name, commit.as_deref());
+        let listed = if has_settings { listed.unwrap_or_default() } else { listed? };
+        let files = gguf_models(&listed);
+        let is_folder = has_settings && listed.iter().any(|file| file.ends_with(".safetensors"));
+        if is_folder || files.is_empty() && name.quantisation.is_none() {
+            return Ok(Location { folder, gguf: None, name: name.repository.into(), commit });
         }
-        let files = hub.gguf_files(&format!("{owner}/{repository}"), revision)?;
-        if files.is_empty() && quantisation.is_none() {
-            return Ok((Location { folder, gguf: None, name: repository.into() }, commit));
-        }
-        let file = choose(&files, quantisation)?;
+        let file = choose(&files, name.quantisation)?;
         check_plain(file)?;
-        Ok((Location::of_gguf(folder, file), commit))
+        Ok(Location { commit, ..Location::of_gguf(folder, file) })
     }
 
     fn of_gguf(folder: Folder, file: &str) -> Location {
-        Location { folder, gguf: Some(file.into()), name: last_part(stem(file)).into() }
+        Location { folder, gguf: Some(file.into()), name: last_part(stem(file)).into(), commit: None }
     }
 }
 
-impl Hub {
-    fn from_environment() -> Hub {
-        let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        let endpoint = variable("HF_ENDPOINT").unwrap_or_else(|| "https://huggingface.co".into());
-        Hub { endpoint: format!("{}/", endpoint.trim_end_matches('/')), token: variable("HF_TOKEN") }
+/// The models in GGUF among a repository's files, each by its first file.
+fn gguf_models(listed: &BTreeSet<String>) -> Vec<String> {
+    let mut files = Vec::from_iter(listed.iter().filter(|file| file.ends_with(".gguf")).cloned());
+    files.dedup_by(|later, earlier| stem(later) == stem(earlier));
+    if !files.iter().all(|file| is_sidecar(file)) {
+        files.retain(|file| !is_sidecar(file));
     }
-
-    fn folder(&self, path: &str) -> WebFolder {
-        WebFolder::new(format!("{}{path}", self.endpoint), String::new(), self.token.clone())
-    }
-
-    /// The repository's models in GGUF, each by its first file. None if the Hub has no list of its files.
-    fn gguf_files(&self, repository: &str, revision: &str) -> Result<Vec<String>, String> {
-        let listing =
-            Folder::Web(self.folder("api/models/")).text(&format!("{repository}/revision/{revision}"))?;
-        let listing: Value = listing.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
-        let files = listing["siblings"]
-            .as_array()
-            .into_iter()
-            .flatten()
-            .filter_map(|file| file["rfilename"].as_str());
-        let sorted: BTreeSet<&str> = files.filter(|file| file.ends_with(".gguf")).collect();
-        let mut files: Vec<String> = sorted.into_iter().map(Into::into).collect();
-        files.dedup_by(|later, earlier| stem(later) == stem(earlier));
-        if !files.iter().all(|file| is_sidecar(file)) {
-            files.retain(|file| !is_sidecar(file));
-        }
-        Ok(files)
-    }
+    files
 }
 
 /// The file whose name ends in the quantisation, in either case, or else whose folder does. Of `fish-Q4_K_M` and `fish-UD-Q4_K_M`
@@ -188,7 +165,11 @@ mod tests {
 
     #[test]
     fn a_model_is_named_by_its_urls_path_alone() {
-        let name = |rest: &str| Location::at_url(&format!("https://ada:secret@host.gguf{rest}")).name;
+        let name = |rest: &str| {
+            Location::at_url(&format!("https://ada:secret@host.gguf{rest}"), None, &Line::default())
+                .unwrap()
+                .name
+        };
         for root in ["", "/", "//", "/config.json", "?key=secret", "/?key=a/secret", "/#secret"] {
             assert_eq!(name(root), UNNAMED, "{root}");
         }

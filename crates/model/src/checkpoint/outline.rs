@@ -1,6 +1,8 @@
 //! A checkpoint's own files, of which only the headers have been read.
 
 use super::files::{self, Extent, File};
+use super::hub::Hub;
+use super::line::Line;
 use super::location::Location;
 use super::manifest::{CHUNK_BYTES, Manifest};
 use super::origin::Origin;
@@ -8,6 +10,7 @@ use super::scan::scan;
 use super::store::Store;
 use super::web::{PARALLEL_REQUESTS, Upload};
 use super::{Checkpoint, gguf, hugging_face};
+use crate::hub_name::HubName;
 use crate::{Model, ModelError, ModelInfo, ModelSpec};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -21,6 +24,7 @@ pub struct Outline {
     /// Its lists of hashes are empty.
     pub(super) manifest: Manifest,
     pub(super) origin: Origin,
+    line: Line,
 }
 
 impl Outline {
@@ -32,11 +36,15 @@ impl Outline {
     /// The same, but a name on the Hub is read at this [commit](Checkpoint::commit).
     pub fn read_at(spec: &ModelSpec, commit: Option<&str>) -> Result<Outline, ModelError> {
         let path = PathBuf::from(spec.without_secrets());
+        let line = Line::default();
         let read = || {
-            let (Location { folder, gguf, name }, commit) = match spec {
-                ModelSpec::Path(path) => (Location::on_disk(path), None),
-                ModelSpec::Url(url) => (Location::at_url(url), None),
-                ModelSpec::Hub(name) => Location::on_hub(name, commit)?,
+            let Location { folder, gguf, name, commit } = match spec {
+                ModelSpec::Path(path) => Location::on_disk(path),
+                ModelSpec::Url(url) => Location::at_url(url, commit, &line)?,
+                ModelSpec::Hub(name) => {
+                    let name = HubName::parse(name).ok_or("it is no name on the Hub")?;
+                    Location::on_hub(&Hub::from_environment(&line), &name, commit)?
+                }
                 ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => return Err("it has no files".into()),
             };
             let contents = match gguf {
@@ -48,9 +56,10 @@ impl Outline {
                 name: ModelInfo::printable_name(&name),
                 manifest,
                 origin: Origin { path: path.clone(), is_remote: spec.is_remote(), commit, extents },
+                line: line.clone(),
             })
         };
-        read().map_err(|problem| ModelError::Unusable { path, problem })
+        read().map_err(|problem| failure(&line, path, problem))
     }
 
     /// Reads every byte once, a few chunks at a time, to hash it, and keeps none. After each part it tells
@@ -64,7 +73,7 @@ impl Outline {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Checkpoint, ModelError> {
         let (origin, listings) = (&self.origin, &mut self.manifest.listings);
-        let unusable = |problem: String| ModelError::Unusable { path: origin.path.clone(), problem };
+        let unusable = |problem: String| failure(&self.line, origin.path.clone(), problem);
         let dir = dir.filter(|_| origin.is_remote);
         // Threads that wait for a server are no use to the pool that computes.
         let requests =
@@ -81,13 +90,16 @@ impl Outline {
                 Some((dir, key)) => remembered(&dir.join("hashes").join(key.to_hex().as_str()), compute),
                 None => compute(),
             };
-            listing.hashes = hashes.map_err(|error| unusable(format!("cannot read its weights: {error}")))?;
+            listing.hashes = hashes.map_err(|error| {
+                let advice = if self.line.is_out() { "; the same command goes on from here" } else { "" };
+                unusable(format!("cannot read its weights: {error}{advice}"))
+            })?;
             done += listing.bytes;
             progress(done, total);
         }
         self.manifest.check().map_err(unusable)?;
 
-        let Outline { name, manifest, origin } = self;
+        let Outline { name, manifest, origin, .. } = self;
         let manifest_bytes = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
         let hash = blake3::hash(&manifest_bytes).into();
         let store = dir.map(|dir| Store::new(dir, hash));
@@ -124,6 +136,14 @@ impl Outline {
             path: self.origin.path,
             problem: format!("the swarm runs another model, `{model}`"),
         }
+    }
+}
+
+fn failure(line: &Line, path: PathBuf, problem: String) -> ModelError {
+    if line.is_out() {
+        ModelError::Unreachable { path, problem }
+    } else {
+        ModelError::Unusable { path, problem }
     }
 }
 

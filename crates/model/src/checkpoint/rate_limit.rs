@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use ureq::http::HeaderMap;
 
 /// The Hub's windows last five minutes. A server that asks for much longer has refused.
@@ -43,8 +43,12 @@ pub fn wait_asked(headers: &HeaderMap) -> Option<Duration> {
         parameter("t=").filter(|_| parameter("r=").is_none_or(|remaining| remaining == 0))
     };
     let policies = values("ratelimit").flat_map(|list| list.split(',')).filter_map(reset);
-    let plain =
-        values("retry-after").chain(values("ratelimit-reset")).filter_map(|it| it.trim().parse().ok());
+    // This machine's clock may be wrong.
+    let date = |text| httpdate::parse_http_date(text).ok();
+    let now = values("date").find_map(date).unwrap_or_else(SystemTime::now);
+    let until = |text| Some(date(text)?.duration_since(now).unwrap_or_default().as_secs());
+    let plain = values("retry-after").chain(values("ratelimit-reset"));
+    let plain = plain.filter_map(|it| it.trim().parse().ok().or_else(|| until(it)));
     policies.chain(plain).max().map(Duration::from_secs)
 }
 
@@ -61,5 +65,9 @@ mod tests {
         assert_eq!(asked("ratelimit", r#""resolvers";r=0;t=123"#), Some(123));
         assert_eq!(asked("ratelimit", r#""day"; r=9; t=80000, "minute"; r=0; t=7"#), Some(7));
         assert_eq!([asked("retry-after", "20"), asked("retry-after", "soon")], [Some(20), None]);
+        let dates =
+            [("date", "Sun, 06 Nov 1994 08:49:37 GMT"), ("retry-after", "Sun, 06 Nov 1994 08:50:07 GMT")];
+        let dates = dates.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        assert_eq!(wait_asked(&HeaderMap::from_iter(dates)), Some(Duration::from_secs(30)));
     }
 }

@@ -1,24 +1,19 @@
 //! Files on a web server, read by HTTP range requests. A broken transfer goes on from the byte that it reached.
 
 use super::fence::Fence;
+use super::line::{Failure, LONGEST_OUTAGE, Line};
 use super::rate_limit::{self, Pause};
 use crate::http;
+use std::fmt;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
-use std::{fmt, thread};
+use std::time::Duration;
 use ureq::http::Response;
 use ureq::{Agent, Body};
 use url::Url;
 
 /// How many requests a node has under way at once. Each is for a chunk, so eight fill 600 Mbit/s at a round trip of 100 ms.
 pub const PARALLEL_REQUESTS: usize = 8;
-
-/// A request is given up after so many attempts in a row that brought next to nothing. The wait between them doubles.
-const ATTEMPTS: u32 = 6;
-const FIRST_WAIT: Duration = Duration::from_millis(250);
-/// An attempt that brought less counts as fruitless, so that a server cannot hold a request for hours by dripping.
-const LEAST_BYTES_PER_SECOND: f64 = 2000.0;
 
 const MOST_REDIRECTS: usize = 10;
 
@@ -41,6 +36,7 @@ pub struct WebFolder {
     /// Sent to the folder's own server, and never to another that it redirects to.
     token: Option<String>,
     pause: Pause,
+    line: Line,
 }
 
 /// Where a request goes, or has been answered.
@@ -72,15 +68,9 @@ pub enum Upload {
     Any,
 }
 
-/// Why an attempt failed.
-enum Failure {
-    Passing(io::Error),
-    Final(io::Error),
-}
-
 impl WebFolder {
     /// The folder at `prefix`, which ends in a slash. `query` is empty, or begins with `?`.
-    pub fn new(prefix: String, query: String, token: Option<String>) -> WebFolder {
+    pub fn new(prefix: String, query: String, token: Option<String>, line: &Line) -> WebFolder {
         let fence = Fence::default();
         let agent = http::agent(fence.clone(), |config| {
             config
@@ -88,7 +78,16 @@ impl WebFolder {
                 .timeout_recv_response(Some(PATIENCE))
                 .timeout_recv_body(Some(PATIENCE))
         });
-        WebFolder { agent, fence, prefix, query, pinned_prefix: None, token, pause: Pause::default() }
+        WebFolder {
+            agent,
+            fence,
+            prefix,
+            query,
+            pinned_prefix: None,
+            token,
+            pause: Pause::default(),
+            line: line.clone(),
+        }
     }
 
     pub fn pinned_to(self, pinned_prefix: Option<String>) -> WebFolder {
@@ -96,23 +95,27 @@ impl WebFolder {
     }
 
     /// The commit that the folder now shows. The Hub tells it for any file, even one that is missing.
-    pub fn commit(&self) -> Option<String> {
-        let link = Link::own(&self.url("config.json")).ok()?;
-        let told = persevere(|_| {
-            let response = self.ask(&link, None)?;
-            match header(&response, "x-repo-commit") {
-                None => self.check(&response).map(|()| None),
-                told => Ok(told.map(String::from)),
+    pub fn commit(&self) -> io::Result<Option<String>> {
+        let own = Link::own(&self.url("config.json"))?;
+        let told = self.line.persevere(LONGEST_OUTAGE, |_| {
+            let commit = |response: &Response<Body>| header(response, "x-repo-commit").map(String::from);
+            // A repository's old name leads to its new one, and only that tells the commit.
+            let (response, _) =
+                self.follow(&own, None, |from, next| next.is_own && commit(from).is_none())?;
+            match self.check(&response) {
+                Err(Failure::Passing(error)) => Err(Failure::Passing(error)),
+                // A mirror may refuse a file that it lacks. Any other refusal comes again.
+                _ => Ok(commit(&response)),
             }
-        });
-        told.ok()?
-            .filter(|commit| commit.len() == 40 && commit.bytes().all(|digit| digit.is_ascii_hexdigit()))
+        })?;
+        Ok(told.filter(|commit| commit.len() == 40 && commit.bytes().all(|digit| digit.is_ascii_hexdigit())))
     }
 
     pub fn open(&self, name: &str) -> io::Result<WebFile> {
         let url = self.url(name);
         let own = Link::own(&url)?;
-        let (mut response, answered) = persevere(|_| self.get(&own, Some((0, 1))))?;
+        let (mut response, answered) =
+            self.line.persevere(LONGEST_OUTAGE, |_| self.get(&own, Some((0, 1))))?;
         let (_, length) = content_range(&response)?;
         // Reading the one byte frees the connection for the next request.
         let _ = response.body_mut().with_config().limit(2).read_to_vec();
@@ -124,7 +127,7 @@ impl WebFolder {
     /// All of a file. Servers need not take ranges for this.
     pub fn text(&self, name: &str) -> io::Result<String> {
         let (link, mut text) = (Link::own(&self.url(name))?, Vec::new());
-        persevere(|brought| {
+        self.line.persevere(LONGEST_OUTAGE, |brought| {
             let before = text.len();
             let (mut response, _) = self.get(&link, (before > 0).then_some((before as u64, 0)))?;
             if !content_range(&response).is_ok_and(|(start, _)| start == before as u64) {
@@ -158,6 +161,8 @@ impl WebFolder {
         }
         request.config().proxy(http::proxy_for(url)).build().call().map_err(|error| match error {
             ureq::Error::Io(error) if error.kind() == ErrorKind::PermissionDenied => Failure::Final(error),
+            // Later it may be a router's own page, while that restarts.
+            ureq::Error::Io(error) if is_of_tls(&error) && !self.line.has_answered() => Failure::Final(error),
             other => Failure::Passing(io::Error::other(other)),
         })
     }
@@ -183,15 +188,15 @@ impl WebFolder {
         &self,
         link: &Link,
         range: Option<(u64, u64)>,
-        worth_following: fn(&Link) -> bool,
+        worth_following: impl Fn(&Response<Body>, &Link) -> bool,
     ) -> Result<(Response<Body>, Link), Failure> {
         let mut link = link.clone();
         for _ in 0..=MOST_REDIRECTS {
             let mut response = self.ask(&link, range)?;
             match self.redirection(&link, &mut response)? {
-                Some(next) if worth_following(&next) => link = next,
+                Some(next) if worth_following(&response, &next) => link = next,
                 Some(next) => return Ok((response, next)),
-                None => return self.check(&response).map(|()| (response, link)),
+                None => return Ok((response, link)),
             }
         }
         Err(Failure::Final(io::Error::other("the server redirects without end")))
@@ -199,24 +204,36 @@ impl WebFolder {
 
     /// A link that serves any part of a file. The Hub signs a link for the one range that it was asked with, so this names none.
     fn resolve(&self, own: &Link) -> Result<Link, Failure> {
-        Ok(self.follow(own, None, |next| next.is_own)?.1)
+        let (response, link) = self.follow(own, None, |_, next| next.is_own)?;
+        if link.is_own { self.check(&response).map(|()| link) } else { Ok(link) }
     }
 
     /// A response with some of the file, and where it came from.
     fn get(&self, link: &Link, range: Option<(u64, u64)>) -> Result<(Response<Body>, Link), Failure> {
-        self.follow(link, range, |_| true)
+        let (response, link) = self.follow(link, range, |_, _| true)?;
+        self.check(&response).map(|()| (response, link))
     }
 
     fn check(&self, response: &Response<Body>) -> Result<(), Failure> {
         let status = response.status();
-        let refusal = |kind, advice| io::Error::new(kind, format!("the server answered {status}{advice}"));
+        // The Hub says why.
+        let why = header(response, "x-error-message").map(|it| format!(" ({it:.300})")).unwrap_or_default();
+        let refusal =
+            |kind, advice| io::Error::new(kind, format!("the server answered {status}{why}{advice}"));
         match status.as_u16() {
             200 | 206 => Ok(()),
             401 | 403 => Err(Failure::Final(refusal(
                 ErrorKind::PermissionDenied,
-                "; check the name, and for a gated or private Hugging Face model set HF_TOKEN",
+                match self.token {
+                    Some(_) => "; check the name, and that HF_TOKEN is valid and has access to it",
+                    None => "; check the name, and for a gated or private Hugging Face model set HF_TOKEN",
+                },
             ))),
-            404 => Err(Failure::Final(refusal(ErrorKind::NotFound, ""))),
+            404 => Err(Failure::Final(match header(response, "x-error-code") {
+                Some("RepoNotFound") => refusal(ErrorKind::Other, "; there is no such repository"),
+                Some("RevisionNotFound") => refusal(ErrorKind::Other, "; it has no such branch or revision"),
+                _ => refusal(ErrorKind::NotFound, ""),
+            })),
             429 | 503 if let Some(wait) = rate_limit::wait_asked(response.headers()) => {
                 let refusal = refusal(ErrorKind::Other, "; try later, or for Hugging Face set HF_TOKEN");
                 if wait > rate_limit::LONGEST_WAIT {
@@ -240,7 +257,9 @@ impl Link {
 impl WebFile {
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64, upload: Upload) -> io::Result<()> {
         let mut filled = 0;
-        persevere(|brought| {
+        // Bytes that have a hash can come from other peers meanwhile.
+        let outage = if upload == Upload::Any { Duration::ZERO } else { LONGEST_OUTAGE };
+        self.folder.line.persevere(outage, |brought| {
             if filled == bytes.len() {
                 return Ok(());
             }
@@ -300,27 +319,8 @@ pub fn without_secrets(url: &str) -> String {
     Url::parse(url).map_or_else(|_| "the URL".into(), shown)
 }
 
-/// Repeats `attempt` until it succeeds or fails for good. It counts the bytes that it brings in its argument.
-fn persevere<T>(mut attempt: impl FnMut(&mut usize) -> Result<T, Failure>) -> io::Result<T> {
-    let mut fruitless = 0;
-    loop {
-        let (mut brought, started) = (0, Instant::now());
-        match attempt(&mut brought) {
-            Ok(result) => return Ok(result),
-            Err(Failure::Passing(_)) if is_fruitful(brought, started.elapsed()) => fruitless = 0,
-            Err(Failure::Passing(_)) if fruitless + 1 < ATTEMPTS => {
-                thread::sleep(FIRST_WAIT * (1 << fruitless));
-                fruitless += 1;
-            }
-            // Callers take `UnexpectedEof` to mean that the file is cut short, and here only the transfer was.
-            Err(Failure::Passing(error)) => return Err(io::Error::other(error)),
-            Err(Failure::Final(error)) => return Err(error),
-        }
-    }
-}
-
-fn is_fruitful(bytes: usize, time: Duration) -> bool {
-    bytes as f64 > LEAST_BYTES_PER_SECOND * time.as_secs_f64()
+fn is_of_tls(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>())
 }
 
 /// Whether credentials for `from` may go to `to`: the same server, or its usual port for HTTPS in place of that for HTTP.
@@ -368,7 +368,7 @@ mod tests {
         for host in ["127.0.0.1", "localhost", "0x7f.1", "[::ffff:127.0.0.1]"] {
             let prefix = format!("http://{host}:{port}/");
             let url = Url::parse(&prefix).unwrap();
-            let folder = WebFolder::new(prefix, String::new(), None);
+            let folder = WebFolder::new(prefix, String::new(), None, &Line::default());
             folder.fence.lead("stranger.example", url.host_str().unwrap());
             // With a proxy in the environment, that would be called instead.
             if folder.agent.config().proxy().is_none() {
@@ -378,16 +378,5 @@ mod tests {
         }
         listener.set_nonblocking(true).unwrap();
         assert!(listener.accept().is_err());
-    }
-
-    #[test]
-    fn a_server_that_drips_is_given_up() {
-        let mut attempts = 0;
-        let dripped = persevere(|brought| {
-            thread::sleep(Duration::from_millis(2));
-            (*brought, attempts) = (1, attempts + 1);
-            if attempts > ATTEMPTS { Ok(()) } else { Err(Failure::Passing(ErrorKind::TimedOut.into())) }
-        });
-        assert!(dripped.is_err());
     }
 }

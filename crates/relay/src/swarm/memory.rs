@@ -184,7 +184,7 @@ impl Memory {
         thread::spawn(move || drop(answer.send(read_outline(&asked, commit.as_deref()))));
         answered.recv_timeout(WEB_PATIENCE).unwrap_or_else(|_| {
             let path = spec.without_secrets().into();
-            Err(ModelError::Unusable { path, problem: "its server has yet to answer".into() })
+            Err(ModelError::Unreachable { path, problem: "its server has yet to answer".into() })
         })
     }
 
@@ -506,7 +506,7 @@ fn warn(error: &ModelError) {
 /// A commit is gone once its history is squashed. The latest may have the same files, which their hashes will show.
 fn read_outline(spec: &ModelSpec, commit: Option<&str>) -> Result<Outline, ModelError> {
     match Outline::read_at(spec, commit) {
-        Err(_) if commit.is_some() => Outline::read(spec),
+        Err(ModelError::Unusable { .. }) if commit.is_some() => Outline::read(spec),
         read => read,
     }
 }
