@@ -39,5 +39,5 @@ Every finished answer was valid, except for two tools that were not `strict` and
 
 - Of 76 answers that were valid with no format, one was changed, and said so: `6165e0` under a `minimum`. The manual now names that limit.
 - [A multiple of 100 never ended](bugs/grammar-a-round-number-never-ends.md).
-- Of 42 scripted turns with several calls, one returned its second call alone since the first had single quotes, which is mended. One still does, whose first call breaks off within the key of its arguments.
+- Of 42 scripted turns with several calls, one returned its second call alone since the first had single quotes, which is mended. So is one whose first call breaks off within the key of its arguments.
 - Schemas of 30 to 1,000 numbers took 0.8 to 2.7 times the CPU of 079be303, with none newly refused. That compares single runs of a development build with a release build, on a busy machine.

@@ -142,12 +142,14 @@ impl CallFormat {
         })
     }
 
-    /// Whether `text` has a call with no marker, to any tool and in any spacing, quotes or order. The key of its arguments gives it away.
-    pub fn has_bare_call(&self, text: &str) -> bool {
+    /// Whether `text` has a call with no marker, to any tool and in any spacing, quotes or order. The key of its arguments gives it away,
+    /// or a head with one of these `names`.
+    pub fn has_bare_call(&self, text: &str, names: &[&str]) -> bool {
         let letters = |text: &str| String::from_iter(text.split_whitespace()).replace('\'', "\"");
-        let (text, [_, middles]) = (letters(text), self.around_bare_name());
+        let (text, [openings, middles]) = (letters(text), self.around_bare_name());
+        let heads = openings.iter().flat_map(|it| names.iter().map(move |name| format!("{it}{name}\"")));
         self.marker().is_none()
-            && middles.iter().any(|it| text.contains(letters(it).trim_start_matches("\",")))
+            && heads.chain(middles).any(|it| text.contains(letters(&it).trim_start_matches("\",")))
     }
 
     /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.

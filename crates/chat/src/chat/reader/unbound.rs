@@ -39,8 +39,8 @@ fn split(
     // A call that was drafted and then made is not left behind.
     let left = spellings.into_iter().fold([given, before].concat(), |left, call| left.replace(call, ""));
     let calls = format.calls.as_ref()?;
-    let is_left_behind =
-        calls.begins_in(&left, &Vec::from_iter(format.tool_names())) || calls.has_bare_call(&left);
+    let names = Vec::from_iter(format.tool_names());
+    let is_left_behind = calls.begins_in(&left, &names) || calls.has_bare_call(&left, &names);
     (!is_left_behind && are_allowed(&parts, format)).then(|| (before.trim_end().into(), parts.calls))
 }
 

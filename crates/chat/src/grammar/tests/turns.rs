@@ -224,7 +224,8 @@ fn no_call_is_returned_if_another_would_be_left_in_the_words() {
             rome.replace('"', "'"),
         ]
     };
-    for first in firsts(BARE_CALL) {
+    let broken_off = (r#"{"name": "f""#.len()..BARE_CALL.len()).map(|end| BARE_CALL[..end].to_owned());
+    for first in firsts(BARE_CALL).into_iter().chain(broken_off) {
         let text = format!("Sure.\n{first}\n{BARE_CALL}");
         assert_eq!(llama.read(&with_city(), &text), said("", &text));
     }
