@@ -14,3 +14,4 @@ Escaping the text before it is parsed was rejected, since that must know where c
 **Test.** `test_an_answer_keeps_the_signs_that_are_no_markup` in `tests/test_dashboard_faults.py`, and those of `markdown.rs`.
 
 **Cost.** Stress within a word, `__one__` word, an entity and an escape such as `\[` show their signs. A lone `*word*` that was meant as a pattern is still slanted.
+A line that begins with `> 5` or `- 5`, with the space, is a quotation or a list, as in any Markdown.

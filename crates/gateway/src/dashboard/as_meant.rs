@@ -147,7 +147,11 @@ impl<'a> Reader<'a> {
         let before = self.before(place.start).unwrap_or(' ');
         // No power is written in Chinese, but a bold word may follow a number or a Latin name there.
         let is_bold_prose = bytes == 2 && inner.starts_with(|it: char| it.is_alphabetic() && !is_operand(it));
-        let follows_an_operand = (is_operand(before) || ")]}/\\".contains(before)) && !is_bold_prose;
+        // A quotation mark that follows a word closes a string.
+        let earlier = self.text[..place.start].trim_end_matches(['*', '_']).chars().nth_back(1);
+        let ends_a_value = "'\"%!".contains(before) && earlier.is_some_and(is_operand);
+        let follows_an_operand =
+            (is_operand(before) || ends_a_value || ")]}/\\".contains(before)) && !is_bold_prose;
         let is_code = match &self.text[place.start..][..bytes] {
             "__" => !inner.contains(char::is_whitespace),
             "**" => inner.starts_with('/') && inner.ends_with('/'),

@@ -91,6 +91,7 @@ mod tests {
         let texts = r"2*3*4 = 24
             a*b + c*d
             2**3**4
+            'a'*3*'b' and 5%*2*(x) and n!*k*2
             (a+b)*c*(d+e)
             x***y***z
             __init__ and __FILE__ in __main__.py
