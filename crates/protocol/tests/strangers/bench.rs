@@ -167,6 +167,7 @@ impl Bench {
             tap: None,
         };
         ReplicaSpec {
+            receipts: None,
             id: ReplicaId { session: SessionId(self.replicas.into()), epoch: 1, nonce: self.replicas.into() },
             serial: 1,
             open: Some(open),
@@ -285,7 +286,7 @@ pub fn message(spec: &ReplicaSpec) -> Message {
 
 /// A subscription to all of a log.
 pub fn subscription(serial: u32, class: Class) -> Subscription {
-    Subscription { serial, from: 0, class, mbit: 1000.0 }
+    Subscription { serial, from: 0, class, mbit: 1000.0, is_witness: false }
 }
 
 /// What a replica on `reader` sends to read the one that `spec` opens, with the token that their client made for it.

@@ -150,6 +150,7 @@ impl LyingClient<'_> {
         });
         let sampler = Sampler { sampling: Sampling::default(), history: History::default() };
         ReplicaSpec {
+            receipts: None,
             id,
             serial,
             open,
