@@ -66,7 +66,8 @@ class Intruder:
             if self.listener and body[1] == m.PING:
                 stream.write(m.message(m.PONG, body[2 : m.take_varint(body, 2)[1]], b"\0", self.own_advert()))
             elif self.listener and body[1] == m.SPEC:
-                id_and_serial = body[2 : m.take_numbers(body, 2, 4)[1]]
+                spec = m.take_record(body, 2)[0]
+                id_and_serial = spec[: m.take_numbers(spec, 0, 4)[1]]
                 stream.write(m.message(m.STATUS, id_and_serial, bytes([0, 0, 0, 0, 0, 100, 0, 0, 0]), m.idle_load(200_000)))
                 if self.span and (source := m.source_in(body)):
                     self.sources.put_nowait(source)

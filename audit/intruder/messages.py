@@ -8,12 +8,13 @@ import time
 
 from connection import field, sized, take_varint, varint
 
-WIRE, KAD = "/relay-chain/1.4", "/relay-chain/kad/1"
+WIRE, KAD = "/relay-chain/2", "/relay-chain/kad/2"
 HOP, AUTONAT = "/libp2p/circuit/relay/0.2.0/hop", "/libp2p/autonat/1.0.0"
 PING, PONG, GOSSIP, SPEC, STATUS, CLOSE, SUBSCRIBE, UNSUBSCRIBE, INPUTS, OUTPUTS = 0, 1, 5, 6, 7, 9, 10, 11, 12, 13
 STARVING, KNOWN_ANSWER_TEST, FILLER = 14, 16, 18
 SERVING, GONE_FOR_GOOD = 1, 3
 ACTIVE, REPAIR, PREFILL = 0, 1, 2
+HOOKS = 1
 NONE, SOME = b"\0", b"\1"
 # How a relay's answer ends if it has opened a circuit.
 GRANTED = field(5, 100)
@@ -35,6 +36,12 @@ def take_numbers(data, at, count):
         value, at = take_varint(data, at)
         values.append(value)
     return values, at
+
+
+def take_record(data, at):
+    """Its fields, and where the next field starts."""
+    length, at = take_varint(data, at)
+    return data[at : at + length], at + length
 
 
 def frame(body):
@@ -60,18 +67,20 @@ def model_in(hello):
 
 def idle_load(cache):
     """That of a peer which is far quicker than any honest one."""
-    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 10)
+    return sized(numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0.0, 0, *[0.0] * 10))
 
 
 def advert(signer, model, address, span, state=SERVING, id=None, cache=200_000):
     """It is a forgery if `id` is another's."""
     text = (id or signer.id) + sized(address.encode()) + numbers(int(time.time() * 1000), model.id, *span, state)
     text += NONE + b"\1" + numbers(1000.0, 1000.0) + NONE + NONE + numbers(cache) + idle_load(cache) + NONE + b"\0"
+    text = sized(text + numbers(HOOKS))
     return text + signer.key.sign(b"relay-chain gossip\0" + text)
 
 
 def parts_of(advert):
     """Its peer's id, address and span."""
+    advert = take_record(advert, 0)[0]
     length, at = take_varint(advert, 32)
     (_version, _model, *span), _ = take_numbers(advert, at + length, 4)
     return advert[:32], advert[at : at + length].decode(), span
@@ -87,15 +96,15 @@ def gossip(adverts, as_down=False):
 
 
 def demand(length, rank=0):
-    return numbers(length, length, 100.0, 1.0, rank, 1e6, 0)
+    return sized(numbers(length, length, 100.0, 1.0, rank, 1e6, 0))
 
 
 def spec(model, span, session, length, urgency, parent=None):
     """Opens a replica with no tap, no source, no copy and no sampler."""
-    opening = SOME + numbers(model.id, *span, 0, model.context, 8) + os.urandom(16)
+    opening = numbers(model.id, *span, 0, model.context, 8) + os.urandom(16)
     opening += SOME + numbers(*parent, length, 1) if parent else NONE
-    opening += NONE
-    return message(SPEC, numbers(session, 0, session, 1), opening, numbers(ACTIVE, urgency), demand(length), bytes(4))
+    head = numbers(session, 0, session, 1) + SOME + sized(opening + NONE + numbers(0)) + numbers(ACTIVE, urgency)
+    return message(SPEC, sized(head + demand(length) + bytes(5)))
 
 
 def starving(span, length):
@@ -104,26 +113,22 @@ def starving(span, length):
 
 def source_in(spec):
     """None if the spec names no source."""
-    (*reader, _serial), at = take_numbers(spec, 2, 4)
-    if spec[at]:
-        at = take_numbers(spec, at + 1, 6)[1] + 16
-        if spec[at]:
-            at = take_numbers(spec, at + 1, 4)[1]
-        # To the last byte of the tap.
-        at = take_varint(spec, at + 2)[1] - 1 if spec[at + 1] else at + 1
-    # The role, the class and the demand, which has three floats.
-    at = take_numbers(spec, at + 1, 4)[1] + 8
-    at = take_varint(spec, take_varint(spec, at)[1] + 4)[1]
+    spec = take_record(spec, 2)[0]
+    (*reader, _serial), at = take_numbers(spec, 0, 4)
+    at = take_record(spec, at + 1)[1] if spec[at] else at + 1
+    # The role, the class and the demand.
+    at = take_record(spec, at + 2)[1]
     if not spec[at]:
         return None
-    length, at = take_varint(spec, at + 33)
+    spec = take_record(spec, at + 1)[0]
+    length, at = take_varint(spec, 32)
     (*id, capability), _ = take_numbers(spec, at + length, 4)
     return Source(spec[at : at + length].decode().split(":")[0], tuple(id), capability, tuple(reader))
 
 
 def subscription():
     """To all rows, from the first."""
-    return numbers(1 << 20, 0, REPAIR, 100.0)
+    return sized(numbers(1 << 20, 0, REPAIR, 100.0, 0))
 
 
 def subscribe(source, capability, reader, boundary):
@@ -133,7 +138,7 @@ def subscribe(source, capability, reader, boundary):
 def redirection(id):
     """A spec that is newer than any of the replica's client, and asks for a copy of its outputs."""
     head = numbers(*id, 1 << 30) + NONE + numbers(ACTIVE, REPAIR) + demand(64)
-    return message(SPEC, head, NONE, SOME + subscription(), NONE, b"\0")
+    return message(SPEC, sized(head + NONE + SOME + subscription() + bytes(3)))
 
 
 def peer_at(id, ip, port):

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use crate::limits::UPLINK_GAP;
-use crate::{Address, Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
+use crate::{
+    Address, Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, RunningHash, Time,
+};
 
 /// What a node has asked its driver to do.
 ///
@@ -41,7 +43,8 @@ impl<E> Outbox<E> {
             link: config.link,
             longest_burst: Duration::MAX,
             position_bytes: config.position_bytes,
-            most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
+            most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + size_of::<RunningHash>()))
+                .max(1) as u32,
             free_at: Time::ZERO,
             busy: Duration::ZERO,
             lag: Duration::ZERO,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use relay_model::ModelInfo;
-use relay_protocol::{Class, Message, ReplicaId, ReplicaSpec, Request, Role, Rows};
+use relay_protocol::{Class, Message, ReplicaId, ReplicaSpec, Request, Role, Rows, RunningHash};
 
 use super::ambush::Ambushes;
 use super::world::pick;
@@ -66,7 +66,7 @@ struct Stream {
     /// False rows are to be had only from a tap, or while the reader is a standby.
     may_lie: bool,
     /// The running hash that the reader has been told before each position.
-    hashes: BTreeMap<u32, u64>,
+    hashes: BTreeMap<u32, RunningHash>,
     has_lied: bool,
 }
 

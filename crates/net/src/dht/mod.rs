@@ -34,7 +34,7 @@ use crate::address::{multiaddr, peer_id};
 use crate::settings::{ANSWERS, GRACE, REPLICAS};
 use crate::{Identity, NodeOptions};
 
-pub const DHT_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/kad/1");
+pub const DHT_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/kad/2");
 
 /// A query ends with what it has after so long. Kademlia would wait 10 s for each frozen node.
 const QUERY_TIME: Duration = Duration::from_secs(3);

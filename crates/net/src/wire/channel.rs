@@ -289,7 +289,7 @@ impl Channel {
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
             // The side that sought a link to a relayed peer need not be the one that dialed it.
             (Frame::Filler, true) => self.keep(),
-            (Frame::Heartbeat(_), true) => {}
+            (Frame::Heartbeat(_) | Frame::Unknown, true) => {}
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,

@@ -34,6 +34,9 @@ pub enum Frame {
     Date(u64),
     /// Has no meaning, and only keeps TCP from idling. See [`KeepWarm`](crate::KeepWarm).
     Filler,
+    /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
+    #[serde(skip)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -220,8 +223,8 @@ fn decode(bytes: &[u8]) -> io::Result<Option<(Frame, usize)>> {
     let Some((prefix, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
     let frame =
-        postcard::from_bytes(body).map_err(|error| invalid(format!("a malformed frame ({error})")))?;
-    Ok(Some((frame, PREFIX_BYTES + body.len())))
+        relay_protocol::decode(body).map_err(|error| invalid(format!("a malformed frame ({error})")))?;
+    Ok(Some((frame.unwrap_or(Frame::Unknown), PREFIX_BYTES + body.len())))
 }
 
 /// An error that is the other side's fault.

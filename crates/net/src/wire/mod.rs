@@ -307,7 +307,7 @@ impl Wire {
                         self.watch(connection);
                     }
                 }
-                Poll::Ready(Some(Frame::Date(_) | Frame::Filler)) => {}
+                Poll::Ready(Some(Frame::Date(_) | Frame::Filler | Frame::Unknown)) => {}
                 Poll::Ready(Some(Frame::Bye)) => {
                     if channel.is_circuit() {
                         self.on_circuit_drained(node);

@@ -155,8 +155,13 @@ async fn rows_wait_for_a_batch_but_not_for_long_and_count_that_as_queueing() {
     assert_eq!(receive(&mut to).await, Some(7));
     world.assert_took(start, 10.0 + 30.0);
 
-    let rows =
-        Rows { start: 0, prefixes: Default::default(), values: Default::default(), hash: 0, drafts: 0 };
+    let rows = Rows {
+        start: 0,
+        prefixes: Default::default(),
+        values: Default::default(),
+        hash: Default::default(),
+        drafts: 0,
+    };
     let to = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
     let mut message = Message::Inputs { to, serial: 0, rows, spent: Spent::default() };
     peer.received(&mut message);

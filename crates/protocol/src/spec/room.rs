@@ -23,6 +23,7 @@ pub(crate) const MOST_BUSY: f32 = 0.9;
 
 /// How much work and room a session brings to each of its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Demand {
     /// How many tokens the session has now, prompt and output together. A replica must catch up to this.
     pub length: u32,
@@ -64,6 +65,7 @@ pub struct Starving {
 
 /// How fast and how busy a peer is, by its own measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Load {
     /// What a batch now costs.
     pub cost: Cost,
@@ -84,23 +86,18 @@ pub struct Load {
     /// The share of the last few seconds in which its uplink was sending.
     pub uplink_share: f32,
     /// The part of that in which it sent rows that it owed, which give way to all others.
-    #[serde(default)]
     pub uplink_repaying_share: f32,
     /// The share of its uplink that its sessions need without drafts: for steps, and to keep copies current.
-    #[serde(default)]
     pub uplink_steady_share: f32,
     /// The share of the last few seconds that it spent on drafts, which would give way to other work.
-    #[serde(default)]
     pub draft_share: f32,
     /// What a token takes in its sessions, on average.
-    #[serde(default)]
     pub token_ms: f32,
     /// The repairs and prefills that it has yet to compute.
     pub compute_queue_ms: f32,
     /// The repairs and prefills that it has yet to send.
     pub uplink_queue_ms: f32,
     /// The time on its uplink of the rows that copies and migrations lack.
-    #[serde(default)]
     pub uplink_owed_ms: f32,
 }
 

@@ -126,7 +126,7 @@ fn rows_that_are_refused_or_cut_off_take_no_memory() {
         let parent = Some(Parent { id: parent.id, positions: 64, is_kept: true });
         child.open = child.open.map(|open| Open { parent, ..open });
         assert_eq!(bench.give(CLIENT, &child).unwrap().computed, 64);
-        bench.say(CLIENT, inputs(child.id, Rows { hash: 0, ..tokens(1, 64..4000) }));
+        bench.say(CLIENT, inputs(child.id, Rows { hash: RunningHash::ZERO, ..tokens(1, 64..4000) }));
     }
     let each = (bench.peer.footprint().table_bytes - before) / 10;
     assert!(each < 8192, "{each} bytes for a replica of 64 positions");

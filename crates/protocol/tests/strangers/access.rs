@@ -63,7 +63,7 @@ fn only_its_client_can_change_poison_or_close_a_replica() {
             ReplicaSpec { serial: 2, open, copy: Some(subscription(1, Class::Repair)), ..spec.clone() };
         sent.extend(bench.say(STRANGER, message(&tapped)));
     }
-    sent.extend(bench.say(STRANGER, inputs(spec.id, Rows { hash: 0, ..tokens(1, 0..6) })));
+    sent.extend(bench.say(STRANGER, inputs(spec.id, Rows { hash: RunningHash::ZERO, ..tokens(1, 0..6) })));
     sent.extend([bench.close(STRANGER, spec.id), bench.wait(1.0)].concat());
 
     let is_refusal = |(to, message): &(NodeId, Message)| {

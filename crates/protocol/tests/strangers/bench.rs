@@ -165,6 +165,7 @@ impl Bench {
             secret: Secret([self.replicas as u8; 16]),
             parent: None,
             tap: None,
+            needs: Features::NONE,
         };
         ReplicaSpec {
             receipts: None,
@@ -303,17 +304,22 @@ pub fn subscribe(spec: &ReplicaSpec, reader: NodeId) -> Subscribe {
 }
 
 /// One link of a log's running hash, which any stranger can work out.
-pub fn chain(before: u64, prefix: u64, row: &[f32]) -> u64 {
-    let hash = blake3::keyed_hash(&bytemuck::cast([before, prefix, 0, 0]), bytemuck::cast_slice(row));
-    u64::from_ne_bytes(hash.as_bytes()[..8].try_into().unwrap())
+pub fn chain(before: RunningHash, prefix: RunningHash, row: &[f32]) -> RunningHash {
+    let hash = blake3::keyed_hash(&bytemuck::cast([before.0, prefix.0]), bytemuck::cast_slice(row));
+    RunningHash(u128::from_le_bytes(hash.as_bytes()[..16].try_into().unwrap()))
+}
+
+/// That of a log with no rows.
+pub fn first_hash(boundary: u16) -> RunningHash {
+    chain(RunningHash(MODEL.info().id.into()), RunningHash(boundary.into()), &[])
 }
 
 /// Some `positions` of a session whose tokens are all the same.
 pub fn tokens(token: u32, positions: Range<u32>) -> Rows {
-    let (mut hash, value) = (chain(MODEL.info().id, 0, &[]), token as f32);
+    let (mut hash, value) = (first_hash(0), token as f32);
     let mut prefixes = Vec::new();
     for _ in 0..positions.end {
-        hash = chain(hash, 0, &[value]);
+        hash = chain(hash, RunningHash::ZERO, &[value]);
         prefixes.push(hash);
     }
     Rows {

@@ -244,7 +244,13 @@ fn short_messages_that_pass_for_long_ones_do_not_keep_a_dead_peer_from_being_sus
     swarm.run_for_tokens(20);
     swarm.gossip([swarm.peers[1].peer.advert().clone()]);
     let died = swarm.now;
-    let rows = Rows { start: 0, prefixes: vec![0; 1000].into(), values: Floats::new(), hash: 0, drafts: 0 };
+    let rows = Rows {
+        start: 0,
+        prefixes: vec![RunningHash::ZERO; 1000].into(),
+        values: Floats::new(),
+        hash: RunningHash::ZERO,
+        drafts: 0,
+    };
     let bait = inputs(ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 }, rows);
     loop {
         match swarm.next() {

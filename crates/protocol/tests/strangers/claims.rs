@@ -456,7 +456,16 @@ fn rows_that_were_refused_leave_no_memory_behind() {
     let values = vec![0.0; 8 * MODEL.info().width].into();
     bench.say(
         STRANGER,
-        inputs(spec.id, Rows { start: 0, prefixes: vec![0; 8].into(), values, hash: 0, drafts: 0 }),
+        inputs(
+            spec.id,
+            Rows {
+                start: 0,
+                prefixes: vec![RunningHash::ZERO; 8].into(),
+                values,
+                hash: RunningHash::ZERO,
+                drafts: 0,
+            },
+        ),
     );
     // The footprint shows only the marks. Room for the eight rows is kept in the same way, and charged to nobody.
     assert_eq!(bench.peer.footprint(), before, "refused rows have left memory behind");
@@ -653,7 +662,8 @@ fn newcomers_beside_a_replay(due: impl Fn(u32) -> u32, end: u32, pace_ms: u32) -
     let send = |bench: &mut Bench, client, spec: &ReplicaSpec, until: u32| {
         let start = bench.give(client, spec)?.received;
         let prefixes = &all[start as usize..until.max(start) as usize];
-        let (values, hash) = (vec![1.0; prefixes.len()].into(), *prefixes.last().unwrap_or(&0));
+        let (values, hash) =
+            (vec![1.0; prefixes.len()].into(), *prefixes.last().unwrap_or(&RunningHash::ZERO));
         bench
             .say(client, inputs(spec.id, Rows { start, prefixes: prefixes.into(), values, hash, drafts: 0 }));
         Some(())

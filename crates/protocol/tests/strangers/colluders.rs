@@ -63,7 +63,7 @@ fn two_peers_that_have_left_a_ring_change_no_token_by_a_forged_draft() {
 
     // The only draft is for this position.
     let (drafted, width) = (16, MODEL.info().width);
-    let mut hash = chain(MODEL.info().id, 4, &[]);
+    let mut hash = first_hash(4);
     let (mut has_forged, mut has_misled, mut has_spread, mut held) = (false, false, false, Vec::new());
     let digest = loop {
         while let Some(order) = swarm.client.poll_draft_order() {

@@ -43,7 +43,7 @@ fn worlds() -> impl Iterator<Item = World> {
 /// What the liar has computed, and who reads it.
 #[derive(Default)]
 struct Ledger {
-    rows: Vec<(u32, u64, Vec<f32>)>,
+    rows: Vec<(u32, RunningHash, Vec<f32>)>,
     streams: Vec<(NodeId, Message)>,
 }
 
@@ -78,10 +78,10 @@ impl Ledger {
             start: self.rows[0].0,
             prefixes: Default::default(),
             values: Floats::new(),
-            hash: 0,
+            hash: RunningHash::ZERO,
             drafts: drafts.into(),
         };
-        all.hash = chain(MODEL.info().id, boundary.into(), &[]);
+        all.hash = first_hash(boundary);
         for (position, prefix, mut row) in self.rows.iter().filter(|it| it.0 <= LAST).cloned() {
             row[0] += if position == LAST { error } else { 0.0 };
             all.hash = chain(all.hash, prefix, &row);
@@ -226,8 +226,9 @@ fn rows_of_an_earlier_source_on_the_same_peer_are_not_taken_for_the_present_one_
         bench.give(CLIENT, &spec).unwrap();
     }
     let row = vec![0.5; MODEL.info().width];
-    let hash = chain(chain(MODEL.info().id, BACK.start.into(), &[]), 0, &row);
-    let rows = Rows { start: 0, prefixes: vec![0].into(), values: row.into(), hash, drafts: 0 };
+    let hash = chain(first_hash(BACK.start), RunningHash::ZERO, &row);
+    let rows =
+        Rows { start: 0, prefixes: vec![RunningHash::ZERO].into(), values: row.into(), hash, drafts: 0 };
     let received = [1, 2].map(|serial| {
         bench.say(
             upstream,

@@ -79,7 +79,7 @@ fn outlives_a_replaced_forgery(names_rows: bool) {
             if let (CLIENT, Message::Inputs { rows, .. }, false) =
                 (envelope.to, &mut envelope.message, names_rows)
             {
-                rows.hash = 0;
+                rows.hash = RunningHash::ZERO;
             }
             Some(envelope)
         });

@@ -29,9 +29,9 @@ struct Script {
     /// How much of it the client has called committed.
     length: usize,
     /// Each text that has been sent, by its prefix.
-    texts: HashMap<u64, Vec<u32>>,
+    texts: HashMap<RunningHash, Vec<u32>>,
     /// The prefix of each row that the present replica has called committed.
-    committed: HashMap<u32, u64>,
+    committed: HashMap<u32, RunningHash>,
     worker: Worker,
     checked: u32,
 }

@@ -14,8 +14,8 @@ const NEXT_SOURCE: NodeId = node(3);
 
 /// The rows of `text` from `start` on, of which the last so many are `drafts`.
 pub fn rows(text: &[u32], start: usize, drafts: u8) -> Rows {
-    let hashes = text.iter().scan(chain(MODEL.info().id, 0, &[]), |hash, &token| {
-        *hash = chain(*hash, 0, &[token as f32]);
+    let hashes = text.iter().scan(first_hash(0), |hash, &token| {
+        *hash = chain(*hash, RunningHash::ZERO, &[token as f32]);
         Some(*hash)
     });
     let prefixes = Vec::from_iter(hashes.skip(start));
@@ -103,12 +103,12 @@ fn a_slow_peer_takes_drafts_one_a_batch() {
 #[test]
 fn a_new_source_s_draft_does_not_confirm_what_the_old_one_has_committed() {
     let (span, row) = (Span::new(4, 8), [1.5; 4]);
-    let first = chain(chain(MODEL.info().id, 4, &[]), 1, &row);
+    let first = chain(first_hash(4), RunningHash(1), &row);
     let rows = |drafts| Rows {
         start: 0,
-        prefixes: vec![1, 2].into(),
+        prefixes: vec![RunningHash(1), RunningHash(2)].into(),
         values: [row, row].concat().into(),
-        hash: chain(first, 2, &row),
+        hash: chain(first, RunningHash(2), &row),
         drafts,
     };
     let confirmed = [1, 0].map(|drafts| {

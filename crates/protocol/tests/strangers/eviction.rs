@@ -23,11 +23,10 @@ impl Bench {
 /// The first `count` activations of a log that holds only zeros.
 fn zeros(boundary: u16, count: u32) -> Rows {
     let row = vec![0.0; MODEL.info().width];
-    let hash =
-        (0..count).fold(chain(MODEL.info().id, boundary.into(), &[]), |before, _| chain(before, 0, &row));
+    let hash = (0..count).fold(first_hash(boundary), |before, _| chain(before, RunningHash::ZERO, &row));
     Rows {
         start: 0,
-        prefixes: vec![0; count as usize].into(),
+        prefixes: vec![RunningHash::ZERO; count as usize].into(),
         values: row.repeat(count as usize).into(),
         hash,
         drafts: 0,

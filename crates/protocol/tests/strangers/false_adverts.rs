@@ -317,8 +317,14 @@ fn no_peer_computes_a_challenge_s_input_as_a_session() {
         spec.open = spec.open.map(|open| Open { span: Span::new(1, 2), ..open });
         let spec = bench.start(STRANGER, spec, 0).expect("there is room");
         let values: Vec<f32> = input.iter().map(|value| value * factor).collect();
-        let hash = values.chunks(width).fold(chain(MODEL.info().id, 1, &[]), |hash, row| chain(hash, 0, row));
-        let rows = Rows { start: 0, prefixes: vec![0; 2].into(), values: values.into(), hash, drafts: 0 };
+        let hash = values.chunks(width).fold(first_hash(1), |hash, row| chain(hash, RunningHash::ZERO, row));
+        let rows = Rows {
+            start: 0,
+            prefixes: vec![RunningHash::ZERO; 2].into(),
+            values: values.into(),
+            hash,
+            drafts: 0,
+        };
         bench.say(STRANGER, inputs(spec.id, rows));
         bench.give(STRANGER, &spec).expect("it stays").computed
     });

@@ -90,10 +90,13 @@ fn a_replay_that_is_still_arriving_counts_in_the_quote_for_the_next() {
         "rows that are only promised may never come"
     );
     let values = vec![0.0; MODEL.info().width];
-    let hash = chain(chain(MODEL.info().id, back.start.into(), &[]), 1, &values);
+    let hash = chain(first_hash(back.start), RunningHash(1), &values);
     bench.say(
         node(1),
-        inputs(first.id, Rows { start: 0, prefixes: vec![1].into(), values: values.into(), hash, drafts: 0 }),
+        inputs(
+            first.id,
+            Rows { start: 0, prefixes: vec![RunningHash(1)].into(), values: values.into(), hash, drafts: 0 },
+        ),
     );
     let queue_ms = bench.give(node(2), &second).unwrap().queue_ms;
     assert!(queue_ms > 800, "{queue_ms}");
@@ -120,7 +123,7 @@ fn clients_that_replay_their_own_rows_share_the_downlink_and_are_told_when_their
         let mut spec = bench.spec(ROWS, REPAIR);
         (spec.open.as_mut().unwrap().span.start, spec.demand.rank) = (2, u64::MAX);
         let status = bench.give(node(client), &spec).unwrap();
-        let (values, hash) = (vec![1.0; MODEL.info().width].into(), chain(MODEL.info().id, 2, &[]));
+        let (values, hash) = (vec![1.0; MODEL.info().width].into(), first_hash(2));
         bench.say(node(client), inputs(spec.id, Rows { values, hash, ..tokens(1, 0..1) }));
         status.downlink_percent
     });

@@ -114,7 +114,7 @@ pub struct Liar {
     /// Every replica that the client has asked anybody for, with its peer and its latest role.
     replicas: BTreeMap<ReplicaId, (NodeId, Span, Role)>,
     /// The running hash that each reader has been given, by the end of the rows.
-    hashes: BTreeMap<(ReplicaId, u32), u64>,
+    hashes: BTreeMap<(ReplicaId, u32), RunningHash>,
     claims: BTreeMap<ReplicaId, u32>,
     has_left: bool,
     /// All the session's tokens, and its rows at some boundaries. A liar can run the model, and so knows them in advance.
@@ -267,12 +267,12 @@ impl Liar {
             Lie::PicksWrongTokens if boundary == 0 && !rows.values.is_empty() => {
                 rows.values[0] = if rows.values[0] == 1.0 { 2.0 } else { 1.0 };
                 let Some(&before) = self.hashes.get(&(id, rows.start)) else { return true };
-                rows.hash = chain(before, 0, &rows.values);
+                rows.hash = chain(before, RunningHash::ZERO, &rows.values);
                 rows.prefixes[0] = rows.hash;
             }
             Lie::Withholds(readers) if is_told(readers) => return false,
             Lie::Creeps => return false,
-            Lie::BreaksHashes(readers) if is_told(readers) => rows.hash ^= 1,
+            Lie::BreaksHashes(readers) if is_told(readers) => rows.hash.0 ^= 1,
             Lie::CutsRowsShort(readers) if is_told(readers) => _ = rows.values.pop(),
             _ if boundary == 0 => {}
             Lie::Forges(readers) if is_told(readers) => {
@@ -282,7 +282,7 @@ impl Liar {
                 self.forge(id, boundary, rows, |_, row| row[0] = f32::NAN);
             }
             Lie::NamesOtherTokens(readers) if is_told(readers) => {
-                self.forge(id, boundary, rows, |prefix, _| *prefix ^= 1);
+                self.forge(id, boundary, rows, |prefix, _| prefix.0 ^= 1);
             }
             Lie::ForgesAndLeaves => {
                 self.forge(id, boundary, rows, |_, row| row[0] += 1.0);
@@ -313,8 +313,8 @@ impl Liar {
                 other => panic!("{other:?}"),
             }
         });
-        let prefixes = tokens.iter().scan(chain(MODEL.info().id, 0, &[]), |hash, &token| {
-            *hash = chain(*hash, 0, &[token as f32]);
+        let prefixes = tokens.iter().scan(first_hash(0), |hash, &token| {
+            *hash = chain(*hash, RunningHash::ZERO, &[token as f32]);
             Some(*hash)
         });
         let future = Vec::from_iter(
@@ -331,9 +331,15 @@ impl Liar {
     }
 
     /// Changes the last of some rows, and gives them the running hash that their reader will work out.
-    fn forge(&self, id: ReplicaId, boundary: u16, rows: &mut Rows, change: impl Fn(&mut u64, &mut [f32])) {
+    fn forge(
+        &self,
+        id: ReplicaId,
+        boundary: u16,
+        rows: &mut Rows,
+        change: impl Fn(&mut RunningHash, &mut [f32]),
+    ) {
         let known = self.hashes.get(&(id, rows.start)).filter(|_| rows.start > 0);
-        rows.hash = known.copied().unwrap_or(chain(MODEL.info().id, boundary.into(), &[]));
+        rows.hash = known.copied().unwrap_or(first_hash(boundary));
         let last = rows.prefixes.len() - 1;
         for (index, (prefix, row)) in
             rows.prefixes.iter_mut().zip(rows.values.chunks_mut(MODEL.info().width)).enumerate()

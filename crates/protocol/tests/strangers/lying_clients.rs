@@ -88,7 +88,7 @@ struct Held {
     peer: NodeId,
     spec: ReplicaSpec,
     /// The rows that it has been sent, and their running hash.
-    sent: (u32, u64),
+    sent: (u32, RunningHash),
 }
 
 struct LyingClient<'a> {
@@ -176,6 +176,7 @@ impl LyingClient<'_> {
         let start = if rng.random() { blocks.start } else { rng.random_range(blocks.start..blocks.end) };
         let parent = stolen.map(|id| Parent { id, positions: 64, is_kept: rng.random() });
         let open = Open {
+            needs: Features::NONE,
             model: MODEL.info().id,
             span: Span::new(start, blocks.end),
             outputs_from: 0,
@@ -189,7 +190,7 @@ impl LyingClient<'_> {
             if self.world.reshapes { self.reshape(client, peer, open) } else { (client, peer, open) };
         let (spec, start) = (self.spec(id, Some(open), 1), open.span.start);
         let message = message(&spec);
-        self.held.push(Held { client, peer, spec, sent: (0, chain(MODEL.info().id, start.into(), &[])) });
+        self.held.push(Held { client, peer, spec, sent: (0, first_hash(start)) });
         Some(Envelope { from: client, to: peer, message })
     }
 
@@ -214,8 +215,8 @@ impl LyingClient<'_> {
         let row = vec![1.0; if is_first { 1 } else { MODEL.info().width }];
         *end = self.world.appetite.min(start + count);
         let prefixes = (start..*end).map(|_| {
-            *hash = chain(*hash, 0, &row);
-            if is_first { *hash } else { 0 }
+            *hash = chain(*hash, RunningHash::ZERO, &row);
+            if is_first { *hash } else { RunningHash::ZERO }
         });
         let (prefixes, values) = (prefixes.collect(), row.repeat((*end - start) as usize).into());
         let message = inputs(spec.id, Rows { start, prefixes, values, hash: *hash, drafts: 0 });

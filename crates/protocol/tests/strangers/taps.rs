@@ -23,14 +23,14 @@ impl Bench {
     }
 
     /// All that a new reader of a boundary is sent, and the running hash of that.
-    pub fn read(&mut self, spec: &ReplicaSpec, boundary: u16) -> (Vec<f32>, u64) {
+    pub fn read(&mut self, spec: &ReplicaSpec, boundary: u16) -> (Vec<f32>, RunningHash) {
         let reader = ReplicaId { epoch: 10 + u32::from(boundary), ..spec.id };
         let Open { secret, tap, .. } = spec.open.unwrap();
         let capability =
             secret.capability(BACK) ^ if tap == Some(boundary) { secret.tap_mask(BACK) } else { 0 };
         let ask =
             Message::Subscribe(Box::new(Subscribe { boundary, reader, capability, ..subscribe(spec, BACK) }));
-        let (mut values, mut hash) = (Vec::new(), 0);
+        let (mut values, mut hash) = (Vec::new(), RunningHash::ZERO);
         for (_, message) in [self.say(BACK, ask), self.wait(2.0)].concat() {
             if let Message::Inputs { rows, .. } = message
                 && rows.count() > 0
@@ -44,7 +44,7 @@ impl Bench {
 }
 
 /// The outputs of a replica that ends at `boundary`.
-pub fn outputs(boundary: u16, length: u32) -> (Vec<f32>, u64) {
+pub fn outputs(boundary: u16, length: u32) -> (Vec<f32>, RunningHash) {
     let mut bench = Bench::new();
     let mut spec = bench.spec(length, REPAIR);
     spec.open.as_mut().unwrap().span = Span::new(0, boundary);

@@ -136,11 +136,11 @@ impl Envelope {
 }
 
 /// A log as a liar tells it: its running hash before each position.
-pub struct FalseLog(BTreeMap<u32, u64>);
+pub struct FalseLog(BTreeMap<u32, RunningHash>);
 
 impl FalseLog {
     pub fn new(boundary: u16) -> FalseLog {
-        FalseLog([(0, chain(MODEL.info().id, boundary.into(), &[]))].into())
+        FalseLog([(0, first_hash(boundary))].into())
     }
 
     /// Changes those of some true `rows` that lie at `first` or beyond. It must have seen all before them.

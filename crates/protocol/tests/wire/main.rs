@@ -4,6 +4,8 @@
 #[expect(dead_code, reason = "only some of it is needed here")]
 #[path = "../strangers/bench.rs"]
 mod bench;
+mod growth;
+mod later;
 mod samples;
 
 use std::collections::BTreeSet;
@@ -12,7 +14,7 @@ use std::fmt::Write;
 use relay_protocol::*;
 use serde::Serialize;
 
-use crate::bench::{BLOCKS, Bench, MODEL, NEWCOMER, chain, node, prompt, subscription, tokens};
+use crate::bench::{BLOCKS, Bench, MODEL, NEWCOMER, chain, first_hash, node, prompt, subscription, tokens};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire/golden.txt");
 
@@ -52,11 +54,10 @@ fn every_message_has_a_sample_that_decodes_to_itself() {
     let mut numbers = BTreeSet::new();
     for (name, message) in samples::messages() {
         let bytes = encode(&message);
-        assert_eq!(postcard::from_bytes(&bytes).as_ref(), Ok(&message), "{name}");
+        assert_eq!(decode(&bytes), Ok(Some(message)), "{name}");
         numbers.insert(bytes[0]);
     }
-    // A message of zeros is well formed, if its number exists.
-    let exists = |&number: &u8| postcard::from_bytes::<Message>(&[&[number][..], &[0; 512]].concat()).is_ok();
+    let exists = |&number: &u8| decode::<Message>(&[number]) != Ok(None);
     assert_eq!(numbers, (0..128).filter(exists).collect());
 }
 
@@ -66,7 +67,7 @@ fn a_peer_takes_and_makes_the_specified_hash_chain() {
     let spec = ReplicaSpec { copy: Some(subscription(1, Class::Prefill)), ..bench.spec(2, NEWCOMER) };
     bench.give(client, &spec).expect("an idle peer has room");
 
-    let (mut hash, mut prefixes) = (chain(MODEL.info().id, BLOCKS.end.into(), &[]), Vec::new());
+    let (mut hash, mut prefixes) = (first_hash(BLOCKS.end), Vec::new());
     for (_, message) in [bench.say(client, prompt(spec.id, 2)), bench.wait(1.0)].concat() {
         let Message::Outputs { rows, .. } = message else { continue };
         for (&prefix, row) in rows.prefixes.iter().zip(rows.values.chunks(MODEL.info().width)) {

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use futures::future::poll_fn;
-use futures::{AsyncReadExt, AsyncWriteExt};
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use libp2p::core::muxing::StreamMuxerExt;
 use libp2p::core::transport::{DialOpts, PortUse};
 use libp2p::core::upgrade::Version;
@@ -54,21 +54,20 @@ fn malformed_and_oversized_frames_and_other_models_harm_no_session() {
 const HELLO: u8 = 0;
 const BYE: u8 = 2;
 
-fn frame(body: &[u8]) -> Vec<u8> {
+pub fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
 }
 
-fn hello(model: &str) -> Vec<u8> {
+pub fn hello(model: &str) -> Vec<u8> {
     let model: ModelInfo = Model::open(&model.parse().unwrap()).unwrap().info().clone();
     frame(&postcard::to_stdvec(&(HELLO, Some(model), None::<()>, None::<u16>)).unwrap())
 }
 
-/// Shakes hands as any node would, writes `bytes`, and says whether `node` says bye or hangs up.
-#[tokio::main(flavor = "current_thread")]
-async fn is_cut_off(node: &Node, bytes: &[u8], within: Duration) -> bool {
+/// Shakes hands as any node would, and opens the stream for frames.
+pub async fn connect(node: &Node, secret: [u8; 32]) -> impl AsyncRead + AsyncWrite + Unpin {
     let mut transport = tcp::tokio::Transport::default()
         .upgrade(Version::V1)
-        .authenticate(noise::Config::new(&identity::Keypair::generate_ed25519()).unwrap())
+        .authenticate(noise::Config::new(&identity::Keypair::ed25519_from_bytes(secret).unwrap()).unwrap())
         .multiplex(yamux::Config::default());
     let options = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
     let (_, mut muxer) = transport.dial(node.address.parse().unwrap(), options).unwrap().await.unwrap();
@@ -76,7 +75,14 @@ async fn is_cut_off(node: &Node, bytes: &[u8], within: Duration) -> bool {
     tokio::spawn(poll_fn(move |cx| muxer.poll_unpin(cx)));
 
     let negotiation = multistream_select::dialer_select_proto(stream, [relay_net::PROTOCOL], Version::V1);
-    let (_, mut stream) = negotiation.await.unwrap();
+    negotiation.await.unwrap().1
+}
+
+/// Writes `bytes`, and says whether `node` says bye or hangs up.
+#[tokio::main(flavor = "current_thread")]
+async fn is_cut_off(node: &Node, bytes: &[u8], within: Duration) -> bool {
+    let mut stream =
+        connect(node, identity::ed25519::SecretKey::generate().as_ref().try_into().unwrap()).await;
     stream.write_all(bytes).await.unwrap();
     stream.flush().await.unwrap();
     let end = async {

@@ -10,6 +10,7 @@ mod friends;
 mod gpu;
 mod harness;
 mod hostile;
+mod later;
 mod liars;
 mod not_finite;
 mod prefill;

@@ -145,8 +145,9 @@ impl<'de> Deserializer<'de> for Field<'_, 'de> {
         deserialize_any() => Err(Error::invalid_type(de::Unexpected::Other("a value that describes itself"), &visitor));
     }
 
+    /// So a record shows its fields, and not their bytes.
     fn is_human_readable(&self) -> bool {
-        false
+        true
     }
 }
 

@@ -99,8 +99,9 @@ impl Serializer for Field {
         Tree::new(name, Kind::Variant, index.into()).around(value)
     }
 
+    /// So a record shows its fields, and not their bytes.
     fn is_human_readable(&self) -> bool {
-        false
+        true
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! `sudo scripts/lossy-path.py --round-trip-ms 70 --loss 0.003 -- cargo test --offline -p relay-net bulk_and_steps -- --ignored --nocapture`
 
-use relay_protocol::{Address, ReplicaId, Rows};
+use relay_protocol::{Address, ReplicaId, Rows, RunningHash};
 
 use super::*;
 
@@ -33,9 +33,15 @@ impl Stream {
     }
 
     fn send(&mut self, count: usize) {
-        let (prefixes, values) = (vec![0; count].into(), vec![0.1; count * ROW_BYTES / 4].into());
-        let rows =
-            Rows { start: 0, prefixes, values, hash: self.began.elapsed().as_micros() as u64, drafts: 0 };
+        let (prefixes, values) =
+            (vec![RunningHash::ZERO; count].into(), vec![0.1; count * ROW_BYTES / 4].into());
+        let rows = Rows {
+            start: 0,
+            prefixes,
+            values,
+            hash: RunningHash(self.began.elapsed().as_micros()),
+            drafts: 0,
+        };
         let from = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
         let message =
             Message::Outputs { from, serial: 0, rows, is_forwarded: false, spent: Default::default() };
@@ -62,7 +68,7 @@ impl Stream {
             for input in self.test_swarm.node(0).machine.inputs.drain(..) {
                 let Input::Message { message: Message::Outputs { rows, .. }, .. } = input else { continue };
                 match rows.prefixes.len() {
-                    1 => delays_ms.push((self.began.elapsed().as_micros() as u64 - rows.hash) / 1000),
+                    1 => delays_ms.push((self.began.elapsed().as_micros() - rows.hash.0) as u64 / 1000),
                     count => bulk_rows += count,
                 }
             }

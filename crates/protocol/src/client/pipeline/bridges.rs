@@ -184,7 +184,7 @@ mod tests {
         fn send_awaited_row(&mut self) {
             let model = &self.shared.config.model;
             let mut log = ActivationLog::new(model, FRONT.end, 0..LENGTH);
-            (0..LENGTH).for_each(|_| log.push(0, &vec![0.0; model.width]));
+            (0..LENGTH).for_each(|_| log.push(crate::RunningHash::ZERO, &vec![0.0; model.width]));
             let (from, serial) = (self.replica(1).id, self.replica(1).copy_serial);
             let (rows, spent) = (log.rows(LENGTH - 1, 1), Spent::default());
             let message = Message::Outputs { from, serial, rows, is_forwarded: false, spent };

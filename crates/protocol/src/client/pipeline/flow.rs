@@ -350,7 +350,7 @@ mod tests {
     fn end_of_replay(mut rig: Rig, progress: &Progress<'_>) -> Option<u32> {
         let (model, pipeline) = (&rig.shared.config.model, &mut rig.pipeline);
         let mut saved = ActivationLog::new(model, BACK.start, 0..LENGTH);
-        (0..LENGTH).for_each(|_| saved.push(0, &vec![0.0; model.width]));
+        (0..LENGTH).for_each(|_| saved.push(crate::RunningHash::ZERO, &vec![0.0; model.width]));
         pipeline.flow.saved.insert(BACK.start, saved);
         pipeline.flow.feed(at(100), &mut rig.shared, progress, &mut pipeline.replicas, Class::Repair, false);
         std::iter::from_fn(|| rig.shared.outbox.pop()).find_map(|output| match output {

@@ -4,8 +4,8 @@
 //! way, or forgeries. The user has been told that the old source is out, so no token may rest on its word alone. The replica's peer
 //! reads those rows again from the new source, checks them by the running hash, and tells the client how far that has come.
 
-use crate::Status;
 use crate::activation_log::ActivationLog;
+use crate::{RunningHash, Status};
 
 /// No ring runs so far ahead of its client. Further words are dropped, and a poll would bring them again.
 const MOST_NAMED: usize = 128;
@@ -79,7 +79,7 @@ impl Vouching {
 pub(in crate::client) struct Named {
     pub serial: u32,
     pub end: u32,
-    pub prefix: u64,
+    pub prefix: RunningHash,
 }
 
 /// The confirmations of a replica that has had drafts. Each counts once the session's own tokens have led to its prefix.
@@ -113,7 +113,7 @@ mod tests {
     fn words_about_later_rows_never_crowd_out_the_awaited_one() {
         let mut vouching = Vouching::Inherited { serial: 5, end: Some(3), confirmed: 0 };
         let (mut named, own) = (NamedRows::default(), tokens([1, 2, 3]));
-        (4..1000).for_each(|end| named.add(Named { serial: 4, end, prefix: 1 }));
+        (4..1000).for_each(|end| named.add(Named { serial: 4, end, prefix: RunningHash(1) }));
         named.add(Named { serial: 5, end: 3, prefix: own.prefix_at(2) });
         named.settle(&own, &mut vouching);
         assert!(vouching.covers(2) && named.0.len() == MOST_NAMED);

@@ -6,7 +6,7 @@ use crate::activation_log::ActivationLog;
 use crate::client::shared::Shared;
 use crate::drafts::Credit;
 use crate::time::to_ms;
-use crate::{Draft, MOST_DRAFTS, Request, SessionEvent, Time};
+use crate::{Draft, MOST_DRAFTS, Request, RunningHash, SessionEvent, Time};
 
 /// No draft is sent that has less chance than this, however idle its peers are.
 const LEAST_CHANCE: f32 = 0.12;
@@ -99,7 +99,7 @@ impl Drafting {
         let mut last = 1.0;
         for (position, (token, chance)) in (tokens.end()..end).zip(self.guesses.chances()) {
             if position == tokens.tip() && chance >= least {
-                tokens.push_draft(0, &[token as f32]);
+                tokens.push_draft(RunningHash::ZERO, &[token as f32]);
             }
             last = chance;
         }

@@ -4,8 +4,8 @@ use relay_model::{Model, ModelSpec};
 
 use super::*;
 use crate::{
-    Address, Circuit, Cost, Floats, Holding, Link, PeerConfig, ReplicaId, Rows, SessionId, Span, Spent,
-    Strategy, ToyKeys,
+    Address, Circuit, Cost, Floats, Holding, Link, PeerConfig, ReplicaId, Rows, RunningHash, SessionId, Span,
+    Spent, Strategy, ToyKeys,
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -104,8 +104,13 @@ impl Bench {
 
     fn rows_for(&self, to: NodeId) -> Output<()> {
         let from = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
-        let rows =
-            Rows { start: 0, prefixes: vec![0; 64].into(), values: Floats::default(), hash: 0, drafts: 0 };
+        let rows = Rows {
+            start: 0,
+            prefixes: vec![RunningHash::ZERO; 64].into(),
+            values: Floats::default(),
+            hash: RunningHash::ZERO,
+            drafts: 0,
+        };
         let message =
             Message::Outputs { from, serial: 0, rows, is_forwarded: false, spent: Spent::default() };
         Output::Send { to, address: None, message }

@@ -1,7 +1,7 @@
 //! What becomes of the drafts among a replica's inputs: its outputs and its KV cache follow, and a ring's last hop judges them.
 
 use super::Replica;
-use crate::{Job, Rows};
+use crate::{Job, Rows, RunningHash};
 
 /// What a replica has to remember of drafts, beyond what its logs do.
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl Replica {
 
     /// Takes its client's word that the session's last two tokens, which end at `length`, have these `prefixes`. The newest may be a
     /// correction that has yet to come.
-    pub fn on_commit(&mut self, length: u32, prefixes: [u64; 2]) {
+    pub fn on_commit(&mut self, length: u32, prefixes: [RunningHash; 2]) {
         self.change_inputs(|replica| {
             for (back, prefix) in [2, 1].into_iter().zip(prefixes) {
                 replica.inputs.commit(length.wrapping_sub(back), prefix);
