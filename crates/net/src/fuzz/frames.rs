@@ -25,7 +25,7 @@ fn read(mut stream: &[u8], piece: usize) -> Vec<Frame> {
         Poll::Ready(frame) => frame.ok(),
         Poll::Pending => unreachable!("a slice is always ready"),
     };
-    std::iter::from_fn(next).collect()
+    std::iter::from_fn(next).filter(|frame| !matches!(frame, Frame::Unknown)).collect()
 }
 
 fn write(frames: &[Frame]) -> Vec<u8> {
