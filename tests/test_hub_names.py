@@ -154,6 +154,13 @@ def test_an_outage_is_waited_out_once_the_hub_has_answered(hub):
     assert reference([1], 2, GGUF)["digest"] in answer.stdout and answer.stderr.count("trying on") == 1, answer.stderr
 
 
+def test_a_folder_does_not_wait_for_a_list_of_its_files(hub, tmp_path):
+    run("export", tmp_path / "model", "--model", "seeded:2")
+    hub.commit({file.name: file.read_bytes() for file in (tmp_path / "model").iterdir()} | {"tokenizer_config.json": b"{}"})
+    hub.intercept = lambda request: "/api/" in request.path and (502, {}, b"")
+    assert reference([1], 2, tmp_path / "model")["digest"] in ask("ada/fish").stdout
+
+
 def test_no_model_is_read_without_its_commit_because_the_hub_was_down(hub):
     hub.intercept = lambda request: request.path.endswith("config.json") and (502, {}, b"")
     refused = ask("ada/fish:Q8_0")

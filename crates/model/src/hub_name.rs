@@ -23,7 +23,9 @@ impl<'a> HubName<'a> {
             None => (None, rest.strip_prefix('/')),
         };
         let is_sound = [owner, repository].iter().all(|it| is_word(it, "-_."))
-            && revision.is_none_or(|it| it.split('/').all(|it| is_word(it, "-_.%")))
+            && revision.is_none_or(|it| {
+                it.split('/').all(|it| is_word(it.trim_start_matches(['_', '-']), "-_.%@+"))
+            })
             && quantisation.is_none_or(|it| it.is_empty() || is_word(it, "-_."))
             && file.is_some() == name.ends_with(".gguf")
             && (file.is_none() || quantisation.is_none());
@@ -74,6 +76,7 @@ mod tests {
             ("a/b/tree/main/Q4_K_M/", "a/b@main:Q4_K_M"),
             ("a/b/tree/refs%2Fpr%2F3", "a/b@refs/pr/3"),
             ("a/b/tree/my%2Fbranch", "a/b@my/branch"),
+            ("a/b/tree/_dev@2", "a/b@_dev@2"),
             ("a/b/commit/12ab", "a/b@12ab"),
             ("a/b/blob/v2/config.json", "a/b@v2"),
             ("a/b/blob/refs/pr/3/c/d.gguf", "a/b@refs%2Fpr%2F3/c/d.gguf"),

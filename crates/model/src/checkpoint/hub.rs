@@ -41,6 +41,11 @@ impl Hub {
         Some((Hub { endpoint: ENDPOINT.into(), token, line: own.line }, path))
     }
 
+    /// The same on a line of its own, so that no outage is waited out.
+    pub fn apart(&self) -> Hub {
+        Hub { endpoint: self.endpoint.clone(), token: self.token.clone(), line: Line::default() }
+    }
+
     /// The files of `name` at `commit`, or else at its revision's latest.
     pub fn repository(&self, name: &HubName, commit: Option<&str>) -> Result<Pinned, String> {
         let revision = name.revision.as_deref().unwrap_or("main");

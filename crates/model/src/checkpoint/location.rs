@@ -67,9 +67,12 @@ impl Location {
         let has = |name| folder.text(name).map(|text| text.is_some());
         let has_settings =
             name.quantisation.is_none() && has("config.json")? && has("tokenizer_config.json")?;
-        // A mirror need not list the files of a folder.
-        let listed = hub.list(name, commit.as_deref());
-        let listed = if has_settings { listed.unwrap_or_default() } else { listed? };
+        let listed = match has_settings {
+            false => hub.list(name, commit.as_deref())?,
+            true if has("model.safetensors.index.json")? => BTreeSet::new(),
+            // It is most likely a folder, which is read without a list.
+            true => hub.apart().list(name, commit.as_deref()).unwrap_or_default(),
+        };
         let files = gguf_models(&listed);
         let is_folder = has_settings && listed.iter().any(|file| file.ends_with(".safetensors"));
         if is_folder || files.is_empty() && name.quantisation.is_none() {
