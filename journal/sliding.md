@@ -27,7 +27,7 @@ A peer moved only if all its blocks had another holder. So two peers of 14 block
 | all peers compute one new layout, and move at once | blocks would lose their last holder on the way, which breaks a promise |
 | **the overlap is handed from peer to peer towards the hole** | one step at a time |
 
-`placement/slide.rs` has the rule. A sliding peer loads one block at a time, so that it can compute in between. Its sessions are evicted and
+The rule has since become part of [one score](one-score.md). A sliding peer loads one block at a time, so that it can compute in between. Its sessions are evicted and
 replay, which costs little, since the hole has stalled them anyway.
 
 `small_swarms_close_every_hole…` kills the peers of 200 swarms of 3 to 20, one by one, for as long as the rest have the memory for the model.

@@ -7,7 +7,7 @@
 **Cause.** Only one way of pairing them makes two chains, and each chooses before the later ones are known. Afterwards peers slid only towards a block with no
 holder, and a move had to double a span's worth.
 
-**Fix.** In an idle swarm of up to 24 peers, with the memory for two chains but not for three, all search for the two chains that the fewest moves lead to (`placement/layout.rs`).
+**Fix.** In an idle swarm of up to 24 peers, with the memory for two chains but not for three, all search for the two chains that the fewest moves lead to (`placement/search.rs`).
 They move one at a time, and give up only blocks that another holds. No move for another gain may then undo it. Of 700 fresh worlds with 4 to 24 peers of random sizes, half of them with
 not a block to spare, 255 failed the second test below, and now none does. Of 1,500 fresh seeds of the fuzzer 2 failed, and now 1 of those.
 

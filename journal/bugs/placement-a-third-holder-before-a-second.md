@@ -8,7 +8,7 @@
 
 **Cause.** A move had to double the summed worth of a span's blocks, and one thin block is lost in that sum.
 
-**Fix.** No peer makes a move that leaves more blocks with one holder, unless it closes a hole. An idle peer makes any move that gives a block its second holder and takes none away (`placement/second_holders.rs`).
+**Fix.** No peer makes a move that leaves more blocks with one holder, unless it closes a hole. An idle peer makes any move that gives a block its second holder and takes none away (since [one score](../one-score.md), any that leaves fewer with one).
 A peer does not know whether its swarm is public, and a standby needs a second holder too, so this holds in every swarm.
 
 **Test.** `a_spare_peer_moves_for_a_single_block_that_has_one_holder` and the test after it in `crates/protocol/src/placement/thin_tests.rs`.

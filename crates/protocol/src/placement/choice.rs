@@ -4,19 +4,15 @@ use rand::RngExt;
 
 use super::coverage::{Coverage, blocks_with_fewer, likeness, weight};
 use super::disk::{Disk, keep_best, overlap, spans};
-use super::layout::{self, Holder, Step};
-use super::second_holders::ThinBlocks;
-use super::{slide, supply};
-use crate::{Advert, NodeId, PeerState, Rng, Span};
+use super::layout::Layout;
+use super::score::Outlook;
+use super::{Sessions, supply};
+use crate::{Advert, PeerState, Rng, Span};
 
 /// A joining peer keeps its choice unless another span has become this many times better.
 const RECHOOSE_GAIN: f32 = 1.2;
 /// Enough to spread a herd over all of a model.
 const MAX_RIVALS: usize = 12;
-/// A move takes the peer out of service for a while, and costs each of its sessions a replay. So the new span must be
-/// worth this many times the old one.
-const IDLE_MOVE_GAIN: f32 = 2.0;
-const BUSY_MOVE_GAIN: f32 = 6.0;
 /// To an idle peer, a block that is short of KV cache outweighs any gap in its neighbourhood's chains.
 const SHORTAGE_WORTH: f32 = 4.0;
 /// About one peer in this many has joined too recently for the DHT to show it.
@@ -31,8 +27,7 @@ pub(super) struct Situation<'a> {
     pub others: Vec<&'a Advert>,
     pub blocks: u16,
     pub position_bytes: u32,
-    /// How many replicas sessions depend on here.
-    pub replicas: usize,
+    pub sessions: Sessions,
     /// Whether to aim for whole chains in the peer's own region.
     pub is_regional: bool,
     /// Whether `others` comes from the DHT alone, and so lacks the latest choices.
@@ -44,7 +39,7 @@ pub(super) struct Situation<'a> {
 
 /// What to make of other peers' intents.
 #[derive(Clone, Copy, PartialEq)]
-enum Intents {
+pub(super) enum Intents {
     /// A peer counts in both places. Otherwise others would rush to fill gaps that it never leaves.
     MayComeTrue,
     /// Those of peers with lower ids come true, and the rest do not.
@@ -87,63 +82,41 @@ impl<'a> Situation<'a> {
 
     /// A span that is worth moving to, for a peer that serves.
     pub fn better_span(&self, rng: &mut Rng) -> Option<Span> {
-        let best = self.best_single_move(rng);
-        let Some((mover, place)) = self.way_past_pinned_peers(|_| true) else { return best };
-        best.filter(|&best| self.step_to_one_chain(best, |_| true).is_some())
-            .or((mover == self.me.contact.id).then_some(place))
+        Outlook::new(self, Intents::MayComeTrue).better_span(rng)
     }
 
     /// Whether an announced move is still worth making, now that the rivals' intents are known.
     pub fn is_still_better(&self, target: Span) -> bool {
-        let goes = |other: &Advert| other.contact.id < self.me.contact.id || is_under_way(other);
-        match self.way_past_pinned_peers(goes) {
-            Some(step) if step == (self.me.contact.id, target) => true,
-            Some(_) if self.step_to_one_chain(target, goes).is_none() => false,
-            _ => self.is_still_a_gain(target),
-        }
-    }
-
-    fn best_single_move(&self, rng: &mut Rng) -> Option<Span> {
-        let step = self.step_to_two_chains();
-        if let Some(Step::Move(mover, target)) = step {
-            return self.is_next(mover).then_some(target);
-        }
-        if !self.is_redundant() {
-            return self.slide(Intents::MayComeTrue);
-        }
-        let coverage = self.coverage(Intents::MayComeTrue);
-        let (len, thin) = (self.me.span.len(), self.thin_blocks(Intents::MayComeTrue));
-        // Intents take long to show in the DHT. If all who see a gap chose the worst, one would be closed in that time.
-        let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
-        Some(coverage.best(len, rng))
-            .filter(|&best| self.is_worth_moving(&coverage, best))
-            .map(|best| if rivals > 1 { self.best_after_rivals(&[], len, rivals, rng) } else { best })
-            .filter(|&best| self.is_worth_moving(&coverage, best))
-            .filter(|&best| step.is_none() || self.keeps_two_chains(best))
-            .filter(|&best| !thin.grow_by(self.me.span, best))
-            .or_else(|| (self.replicas == 0).then(|| thin.best_move(self.me.span, self.blocks, rng))?)
-    }
-
-    fn is_still_a_gain(&self, target: Span) -> bool {
-        match self.step_to_two_chains() {
-            Some(Step::Move(mover, place)) => return self.is_next(mover) && place == target,
-            Some(Step::Done) if !self.keeps_two_chains(target) => return false,
-            _ => {}
-        }
-        if !self.is_redundant() {
-            return self.slide(Intents::LowerIdsWin) == Some(target);
-        }
-        [Intents::LowerIdsWin, Intents::Ignored].into_iter().all(|intents| {
-            let (own, thin) = (self.me.span, self.thin_blocks(intents));
-            self.replicas == 0 && thin.shrink_by(own, target)
-                || !thin.grow_by(own, target) && self.is_worth_moving(&self.coverage(intents), target)
-        })
+        [Intents::LowerIdsWin, Intents::Ignored]
+            .into_iter()
+            .all(|it| Outlook::new(self, it).is_better(target))
     }
 
     /// Whether each of this peer's blocks has another serving holder.
     pub fn is_redundant(&self) -> bool {
-        let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
-        blocks_with_fewer(1, self.me.span, serving.map(|other| other.span)).is_empty()
+        self.may_leave_for(Span::EMPTY)
+    }
+
+    /// The same for the blocks that a move to `target` would drop.
+    pub fn may_leave_for(&self, target: Span) -> bool {
+        self.left_without(0, target).is_empty()
+    }
+
+    /// Whether one of this peer's sessions could not migrate if it moved to `target`: it is stalled, or too long for the holders that stay.
+    pub fn would_strand(&self, target: Span) -> bool {
+        let positions = self.sessions.room().min(self.me.cache_positions);
+        self.sessions.has_stalled || self.left_without(positions, target) != self.left_without(0, target)
+    }
+
+    /// The blocks that a move to `target` would leave without a serving holder that can cache so many `positions`.
+    fn left_without(&self, positions: u32, target: Span) -> Vec<Span> {
+        let serving = self.others.iter().filter(|it| it.state == PeerState::Serving);
+        let large = serving.filter(|it| it.cache_positions >= positions).map(|it| it.span);
+        blocks_with_fewer(1, self.me.span, [target].into_iter().chain(large))
+    }
+
+    pub fn is_swarm_idle(&self) -> bool {
+        self.sessions.replicas == 0 && self.others.iter().all(|other| other.load.sessions == 0)
     }
 
     /// For a peer that is fetching its span: one on its disk that the swarm lacks, and that is worth breaking off for.
@@ -206,71 +179,31 @@ impl<'a> Situation<'a> {
         blocks_with_fewer(1, Span::new(0, self.blocks), claims)
     }
 
-    fn thin_blocks(&self, intents: Intents) -> ThinBlocks {
-        let spans = |intents| Vec::from_iter(self.whereabouts(intents).map(|(span, _)| span));
-        if intents != Intents::LowerIdsWin {
-            return ThinBlocks::new(self.blocks, &spans(intents));
+    /// With this peer first. Most of a herd will stay where it is, so an intent counts only if it is still of use in the order of the ids.
+    pub fn layout(&self, intents: Intents) -> Layout {
+        let peers = [(self.me.span, self.me)].into_iter().chain(self.whereabouts(Intents::Ignored));
+        let mut layout = Layout::new(self.blocks, peers);
+        let counts = |other: &Advert| intents == Intents::MayComeTrue || self.goes_first(other, intents);
+        let rivals = (1..).zip(&self.others).filter(|(_, other)| counts(other));
+        let mut rivals =
+            Vec::from_iter(rivals.filter_map(|(index, it)| Some((it.contact.id, index, it.next?))));
+        rivals.sort_by_key(|&(id, ..)| id);
+        for (_, index, next) in rivals {
+            if layout.is_of_use(index, next) {
+                layout = layout.with(index, next);
+            }
         }
-        // Most of a herd will stay where it is, so the blocks that it holds must not pass for deserted.
-        let mut ahead = Vec::from_iter(
-            self.others.iter().filter(|it| it.contact.id < self.me.contact.id && !is_under_way(it)),
-        );
-        ahead.sort_by_key(|other| other.contact.id);
-        let rivals = ahead.into_iter().filter_map(|other| Some((other.span, other.next?)));
-        ThinBlocks::after(self.blocks, spans(Intents::Ignored), self.me.span, rivals)
+        layout
     }
 
-    /// The next move that leads to a whole chain, if there is a hole. No overlap can slide past a pinned peer, so there a move that
-    /// fills a part of the hole may leave no way to fill the rest.
-    fn way_past_pinned_peers(&self, goes: impl Fn(&Advert) -> bool) -> Option<(NodeId, Span)> {
-        self.others.iter().find(|other| other.pinned && !other.span.is_empty())?;
-        match self.step_to_one_chain(self.me.span, goes)? {
-            Step::Move(mover, place) => Some((mover, place)),
-            Step::Done => None,
-        }
+    /// Intents take long to show in the DHT. If all who see a gap chose the `best` span, one gap would be closed in that time.
+    pub fn spread_out(&self, best: Span, rng: &mut Rng) -> Span {
+        let rivals = if self.is_stale { (self.others.len() / MOVING_ONE_IN).min(MAX_RIVALS) } else { 0 };
+        if rivals > 1 { self.best_after_rivals(&[], best.len(), rivals, rng) } else { best }
     }
 
-    /// With this peer at `own`, and each other that `goes` where it intends to.
-    fn step_to_one_chain(&self, own: Span, goes: impl Fn(&Advert) -> bool) -> Option<Step> {
-        let place = |other: &Advert| other.next.filter(|_| goes(other)).unwrap_or(other.span);
-        let holders = self.others.iter().map(|other| Holder::new(other, place(other)));
-        layout::step_to_one_chain(holders.chain([Holder::new(self.me, own)]).collect(), self.blocks)
-    }
-
-    /// It takes several moves that gain nothing by themselves, so it waits until no session would pay for them.
-    fn step_to_two_chains(&self) -> Option<Step> {
-        let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
-        let held = serving.map(|other| other.span).chain([self.me.span]);
-        let is_idle = self.replicas == 0 && self.others.iter().all(|other| other.load.sessions == 0);
-        if !is_idle || !blocks_with_fewer(1, Span::new(0, self.blocks), held).is_empty() {
-            return None;
-        }
-        let holders = self.others.iter().map(|other| Holder::new(other, other.next.unwrap_or(other.span)));
-        layout::step_to_two_chains(holders.chain([Holder::new(self.me, self.me.span)]).collect(), self.blocks)
-    }
-
-    /// Whether this peer is the `mover`, and all the others are at rest.
-    fn is_next(&self, mover: NodeId) -> bool {
-        let is_at_rest = |other: &&Advert| {
-            other.next.is_none() && (other.state == PeerState::Serving || other.span.is_empty())
-        };
-        mover == self.me.contact.id && self.others.iter().all(is_at_rest)
-    }
-
-    fn keeps_two_chains(&self, target: Span) -> bool {
-        let others = self.others.iter().map(|other| other.next.unwrap_or(other.span));
-        blocks_with_fewer(2, self.me.span, others.chain([target])).is_empty()
-    }
-
-    fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
-        let gain = if self.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-        coverage.is_better_by(gain, target, self.me.span)
-    }
-
-    fn slide(&self, intents: Intents) -> Option<Span> {
-        let planned = self.whereabouts(intents).map(|(span, _)| span).chain([self.me.span]);
-        let holes = blocks_with_fewer(1, Span::new(0, self.blocks), planned);
-        slide::towards_hole(self.me.span, &self.others, &holes, self.blocks)
+    fn goes_first(&self, other: &Advert, intents: Intents) -> bool {
+        intents == Intents::LowerIdsWin && other.contact.id < self.me.contact.id
     }
 
     /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
@@ -286,8 +219,7 @@ impl<'a> Situation<'a> {
     /// Where the other peers will be.
     fn whereabouts(&self, intents: Intents) -> impl Iterator<Item = (Span, &'a Advert)> {
         self.others.iter().flat_map(move |&other| {
-            let is_ahead = intents == Intents::LowerIdsWin && other.contact.id < self.me.contact.id;
-            let is_going = other.next.is_some() && is_ahead || is_under_way(other);
+            let is_going = other.next.is_some() && self.goes_first(other, intents) || is_under_way(other);
             let next = other.next.filter(|_| is_going || intents == Intents::MayComeTrue);
             next.into_iter().chain((!is_going).then_some(other.span)).map(move |span| (span, other))
         })
@@ -295,20 +227,21 @@ impl<'a> Situation<'a> {
 
     fn with_weights(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
         // A peer with sessions moves only for the whole swarm's sake, and leaves its neighbourhood to newcomers.
-        let is_regional = self.is_regional && self.replicas == 0;
+        let is_regional = self.is_regional && self.sessions.replicas == 0;
         self.whereabouts(intents).map(move |(span, other)| {
             (span, if is_regional { weight(self.me, other, span, self.position_bytes) } else { 1.0 })
         })
     }
 
-    fn coverage(&self, intents: Intents) -> Coverage {
+    pub fn coverage(&self, intents: Intents) -> Coverage {
         let shortages = supply::shortages(self.blocks, self.me.cache_positions, self.whereabouts(intents));
         // Each of its own sessions would need a replay, in a swarm that is short already.
-        let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
+        let weight = SHORTAGE_WORTH / (1.0 + self.sessions.replicas as f32);
         let coverage = Coverage::new(self.blocks, self.with_weights(intents))
             .with_need(shortages.into_iter().map(|it| weight * it));
         // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
-        if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }
+        let pinned = self.others.iter().filter(|other| other.pinned).map(|other| other.span);
+        if self.me.span.is_empty() { coverage.wary_of_sole_holders(pinned) } else { coverage }
     }
 }
 

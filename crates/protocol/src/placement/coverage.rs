@@ -116,10 +116,11 @@ impl Coverage {
     }
 
     /// Makes a second holder of a block worth much more than a third. A block with one holder has no standby, and is one
-    /// failure away from a hole.
-    pub fn wary_of_sole_holders(mut self) -> Coverage {
-        let sole = self.need.iter_mut().zip(&self.holders).filter(|(_, holders)| **holders == 1);
-        sole.for_each(|(need, _)| *need += SECOND_HOLDER_WORTH);
+    /// failure away from a hole. Unless that holder is among the `pinned`, a second one also frees it to close other holes.
+    pub fn wary_of_sole_holders(mut self, pinned: impl Iterator<Item = Span>) -> Coverage {
+        let mut worth = vec![SECOND_HOLDER_WORTH; self.holders.len()];
+        pinned.for_each(|span| worth[span.indices()].fill(SECOND_HOLDER_WORTH / 2.0));
+        (0..worth.len()).filter(|&it| self.holders[it] == 1).for_each(|it| self.need[it] += worth[it]);
         self.thinnest = self.holders.iter().copied().min().filter(|&holders| holders < 2);
         self
     }

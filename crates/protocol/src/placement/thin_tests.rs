@@ -11,7 +11,7 @@ use crate::membership::testing::Swarm;
 use crate::{Advert, Holding, Rng, Span, Strategy};
 
 /// Peers of 8 and 4 blocks, and one that is pinned to 8..12, have just lost a holder of 0..8. Also says where the small one is.
-pub(super) fn beside_a_pinned_peer(seed: u64) -> (Swarm, Span) {
+fn beside_a_pinned_peer(seed: u64) -> (Swarm, Span) {
     let mut swarm = Swarm::new(16, seed);
     let holdings = [
         Holding::Pinned(Span::new(0, 8)),
@@ -35,6 +35,13 @@ fn no_peer_fills_a_part_of_a_hole_so_that_a_pinned_peer_bars_the_way_to_the_rest
     let swarms = (0..20).map(beside_a_pinned_peer).filter(|(_, small)| *small == Span::new(12, 16));
     let took = Vec::from_iter(swarms.map(|(mut swarm, _)| close_holes(&mut swarm)));
     assert!(took.len() >= 5 && took.iter().all(|&seconds| seconds < 40.0), "{took:?}");
+}
+
+#[test]
+fn a_joining_peer_backs_a_free_peer_up_before_a_pinned_one_so_that_it_can_close_a_later_hole() {
+    for seed in 0..20 {
+        assert!(close_holes(&mut beside_a_pinned_peer(seed).0) < 40.0, "seed {seed}");
+    }
 }
 
 fn without_gossip(blocks: u16, seed: u64) -> Swarm {
@@ -104,7 +111,7 @@ fn move_of(own: Span, others: &[(u16, u16)]) -> Option<Span> {
         others: others.iter().collect(),
         blocks: 16,
         position_bytes: 16,
-        replicas: 0,
+        sessions: Default::default(),
         is_regional: true,
         is_stale: false,
         disk: Disk::default(),
