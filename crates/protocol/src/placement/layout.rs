@@ -26,16 +26,25 @@ impl Layout {
     }
 
     /// How many blocks would have no holder, and how many no second one, with the holder at `index` in this `place`.
+    /// To trade some such blocks for fewer others is no gain, since each trade costs a download.
     pub fn shortfall(&self, index: usize, place: Span) -> [usize; 2] {
-        let left = self.holders[index].span;
-        let moved =
-            |(it, count): (u16, &u16)| count + u16::from(place.contains(it)) - u16::from(left.contains(it));
-        [1, 2].map(|enough| (0..).zip(&self.counts).map(moved).filter(|&count| count < enough).count())
+        let own = self.holders[index].span;
+        [1, 2].map(|enough| {
+            let now = self.counts.iter().filter(|&&count| count < enough).count();
+            let gained = self.held_by(enough - 1, place, own);
+            let lost = self.held_by(enough, own, place);
+            if lost == 0 { now - gained } else { now + lost.saturating_sub(gained) }
+        })
     }
 
     /// Whether the holder at `index` can go to `place`, and take no block's last holder away.
     pub fn is_safe(&self, index: usize, place: Span) -> bool {
-        self.holders[index].span.blocks().all(|it| place.contains(it) || self.counts[usize::from(it)] > 1)
+        self.held_by(1, self.holders[index].span, place) == 0
+    }
+
+    /// How many blocks of `span`, outside `except`, have just so many `holders`.
+    fn held_by(&self, holders: u16, span: Span, except: Span) -> usize {
+        span.blocks().filter(|&it| !except.contains(it) && self.counts[usize::from(it)] == holders).count()
     }
 
     /// Whether that move is safe and lowers the shortfall.
