@@ -59,6 +59,7 @@ Read these first, in this order.
 | [seams](seams.md) | spans once began and ended on an uneven grid |
 | [loose-ends](loose-ends.md) | spans carry on from their neighbours' loose ends, and neighbours count by their throughput |
 | [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |
+| [one-score](one-score.md) | one tuple decides whether a peer moves |
 
 ## The network
 
