@@ -32,6 +32,18 @@ The limit of three chains changed nothing, so it went.
 
 **Slides could not go altogether.** The search ends at 24 peers, and 32 peers of three blocks must close a hole too. There the holders keep their order and close ranks. That is one more way for the score to judge, and no rule of its own.
 
+## In the simulator
+
+Means over seeds from 8401 on, before and after. The main job had 200 sessions, no events and 40 s measured.
+
+| | seeds | with the same scores | `pace_p99`, ms | moves | broken promises |
+| --- | --- | --- | --- | --- | --- |
+| `friends` | 11 | 4 | 290, 287 | 9.2, 7.8 | 0, 0 |
+| `friends-defaults` | 10 | 5 | 529, 527 | 5.7, 5.6 | 2.4, 2.6 |
+| `cpus`, `scraps`, the main job | 3, 3, 2 | all | | | |
+
+In `friends-defaults` three seeds' counts differ: 4 became 7, 1 became 2, and 8 became 6. Those were not traced. Of the fuzzer's seeds 840000 to 841999, three failed before, and two of those still do.
+
 ## Time to decide
 
 One peer among 1,024 on 96 blocks, of which 21 have an intent. The least of 2,000 calls, in three alternating runs of a debug build, in µs.
