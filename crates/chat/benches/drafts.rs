@@ -64,8 +64,7 @@ fn answer_all(model: &Arc<Model>) -> Vec<Answer> {
     for _ in 0..ANSWER_TOKENS {
         let lanes = live.iter_mut().map(|(answer, caches, rows)| {
             let new = &answer.text.tokens[caches[0].positions() as usize..];
-            rows.resize(new.len() * width, 0.0);
-            new.iter().zip(rows.chunks_mut(width)).for_each(|(&token, row)| model.embed(token, row));
+            *rows = model.embed_all(new.iter().copied());
             SpanLane { blocks: all.clone(), caches, rows }
         });
         blocks.forward(&mut Vec::from_iter(lanes)).unwrap();

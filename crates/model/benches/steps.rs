@@ -31,8 +31,7 @@ fn steps(label: &str, blocks: u16, batch: usize) {
     const STEPS: usize = 8;
     let model = open(&format!("seeded:{blocks}"));
     let width = model.info().width;
-    let mut rows = vec![0.0; 64 * width];
-    rows.chunks_exact_mut(width).zip(0..).for_each(|(row, token)| model.embed(token, row));
+    let rows = model.embed_all(0..64);
 
     let load = |index| {
         let block = model.load_block(index).unwrap();
@@ -48,10 +47,11 @@ fn steps(label: &str, blocks: u16, batch: usize) {
             }
         }
     }
+    let mut rows = Vec::from_iter(rows.chunks(width).map(<[f32]>::to_vec));
     report(&format!("{label} step, batch of {batch}"), STEPS * blocks.len() * batch, || {
         for _ in 0..STEPS {
             for (block, caches) in &mut blocks {
-                let lanes = caches.iter_mut().zip(rows.chunks_exact_mut(width));
+                let lanes = caches.iter_mut().zip(&mut rows);
                 block.forward(&mut lanes.map(|(cache, rows)| Lane { cache, rows }).collect::<Vec<_>>());
             }
         }

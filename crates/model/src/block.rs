@@ -1,5 +1,6 @@
 //! The unit that peers serve.
 
+use crate::RowShape;
 use crate::cache::{Cache, Lane, Memory};
 use crate::decoder::Layer;
 use crate::hashed::{self, RunningHash};
@@ -11,7 +12,14 @@ pub struct Block(pub(crate) Weights);
 #[derive(Debug)]
 pub(crate) enum Weights {
     Decoder(Box<Layer>),
-    Hashed { index: u16 },
+    Hashed {
+        index: u16,
+    },
+    /// Hashed too, with the shapes of its inputs and of its outputs.
+    Ragged {
+        index: u16,
+        shapes: [RowShape; 2],
+    },
 }
 
 impl Block {
@@ -19,7 +27,9 @@ impl Block {
     pub fn new_cache(&self) -> Cache {
         let memory = match &self.0 {
             Weights::Decoder(layer) => layer.new_memory(),
-            Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
+            Weights::Hashed { index } | Weights::Ragged { index, .. } => {
+                Memory::Hashed(RunningHash::new(*index))
+            }
         };
         Cache::new(memory)
     }
@@ -30,7 +40,7 @@ impl Block {
         layer.is_narrow().then_some(layer)
     }
 
-    /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
+    /// Passes each lane's rows through the block, and appends them to the lane's cache.
     /// A lane's outputs do not depend on the other lanes, nor on how its rows were split between calls.
     ///
     /// From a session's first row that is not finite, or that overflows on its way, all its outputs are NaN.
@@ -39,7 +49,7 @@ impl Block {
     /// If a lane holds part of a row, or another model's cache. No value of a float panics.
     #[inline]
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
-        let width = match &self.0 {
+        let length = match &self.0 {
             Weights::Decoder(layer) => {
                 layer.forward(lanes);
                 layer.width
@@ -48,7 +58,11 @@ impl Block {
                 lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows));
                 hashed::WIDTH
             }
+            Weights::Ragged { shapes, .. } => {
+                lanes.iter_mut().for_each(|lane| lane.cache.running_hash().reshape(*shapes, lane.rows));
+                shapes[1].len()
+            }
         };
-        lanes.iter_mut().for_each(|lane| lane.spread_nan(width));
+        lanes.iter_mut().for_each(|lane| lane.spread_nan(length));
     }
 }

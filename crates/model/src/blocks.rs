@@ -30,8 +30,8 @@ pub struct SpanLane<'a> {
     pub blocks: Range<u16>,
     /// The session's cache for each of them. All hold the same number of positions.
     pub caches: &'a mut [Cache],
-    /// `[positions][width]`: the inputs that follow those in the caches, replaced by the last block's outputs.
-    pub rows: &'a mut [f32],
+    /// The inputs that follow those in the caches, replaced by the last block's outputs.
+    pub rows: &'a mut Vec<f32>,
 }
 
 impl Blocks {

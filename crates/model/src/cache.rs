@@ -29,19 +29,19 @@ pub(crate) enum Memory {
 pub struct Lane<'a> {
     /// The session's cache for this block.
     pub cache: &'a mut Cache,
-    /// `[positions][width]`: the inputs that follow those in the cache, replaced by their outputs.
-    pub rows: &'a mut [f32],
+    /// The inputs that follow those in the cache, replaced by their outputs. Each has its [shape](crate::ModelInfo::input).
+    pub rows: &'a mut Vec<f32>,
 }
 
 impl Lane<'_> {
     /// Later positions attend to a spoilt one, but the KV cache holds no NaN to tell them so.
     #[inline]
-    pub(crate) fn spread_nan(&mut self, width: usize) {
+    pub(crate) fn spread_nan(&mut self, length: usize) {
         if self.cache.spoilt_from.is_none() && NotFinite::check(self.rows).is_ok() {
             return;
         }
-        let start = self.cache.positions() - (self.rows.len() / width) as u32;
-        for (position, row) in (start..).zip(self.rows.chunks_exact_mut(width)) {
+        let start = self.cache.positions() - (self.rows.len() / length) as u32;
+        for (position, row) in (start..).zip(self.rows.chunks_exact_mut(length)) {
             if self.cache.spoilt_from.is_some() || NotFinite::check(row).is_err() {
                 self.cache.spoilt_from.get_or_insert(position);
                 row.fill(f32::NAN);

@@ -1,7 +1,10 @@
 //! `hashed:N`: a running hash in place of attention. It costs nanoseconds, yet like a real model it
 //! betrays any position that was skipped, repeated, reordered or altered, and any block left out.
+//! `ragged:N` is the same with rows whose shape differs from boundary to boundary.
 
-use crate::{NotFinite, PAGE_POSITIONS, ROLLBACK_POSITIONS, Sampling, random};
+use crate::row::integer_below;
+use crate::{NotFinite, PAGE_POSITIONS, ROLLBACK_POSITIONS, RowShape, Sampling, random};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const WIDTH: usize = 4;
 pub const VOCABULARY: u32 = 256;
@@ -60,6 +63,31 @@ impl RunningHash {
         }
         self.recent_from = self.recent_from.max(self.positions.saturating_sub(ROLLBACK_POSITIONS));
     }
+
+    /// The same for rows that go from one shape to another. As in a real model, an integer that is none spoils its row.
+    pub fn reshape(&mut self, [input, output]: [RowShape; 2], rows: &mut Vec<f32>) {
+        assert!(rows.len().is_multiple_of(input.len()), "a lane holds whole rows");
+        for row in std::mem::take(rows).chunks_exact(input.len()) {
+            let are_integers =
+                row[input.floats..].iter().all(|&it| integer_below(it, VOCABULARY as usize).is_some());
+            let is_sound = are_integers && NotFinite::check(row).is_ok();
+            let mut narrow =
+                if is_sound { spread(xxh3_64(bytemuck::cast_slice(row))) } else { [f32::NAN; WIDTH] };
+            self.forward(&mut narrow);
+            let bits = |index: usize| random::bits(self.hash, index as u64);
+            rows.extend(
+                (0..output.floats / WIDTH)
+                    .flat_map(|index| if index == 0 { narrow } else { spread(bits(index)) }),
+            );
+            rows.extend((0..output.integers).map(|index| (bits(index) % u64::from(VOCABULARY)) as f32));
+        }
+    }
+}
+
+/// What a block of `ragged:N` takes. Neighbours differ, and so do most blocks that are a power of two apart.
+pub fn ragged_input(block: u16) -> RowShape {
+    let block = usize::from(block);
+    RowShape { floats: WIDTH * [1, 4, 2][block % 3], integers: [1, 1, 0, 3, 0][block % 5] }
 }
 
 pub fn embed(token: u32) -> [f32; WIDTH] {

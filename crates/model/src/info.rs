@@ -1,7 +1,8 @@
 //! What everyone in a swarm must know of its model.
 
-use crate::{InputError, Precision, Recurrence};
+use crate::{InputError, Precision, Recurrence, RowShape};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A model's identity and outer shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub struct ModelInfo {
     pub precision: Precision,
     /// The model's depth.
     pub blocks: u16,
-    /// How many `f32`s one position's activation has.
+    /// How many `f32`s one position's activation has after the last block. Between blocks, [`row`](Self::row) says.
     pub width: usize,
     /// Token ids lie below this.
     pub vocabulary: u32,
@@ -27,6 +28,9 @@ pub struct ModelInfo {
     /// What its recurrent blocks' caches take, if it has such blocks. Only a holder needs this, and has it from the manifest.
     #[serde(skip)]
     pub recurrence: Option<Recurrence>,
+    /// What each block takes, unless that is `width` floats for all. This too follows from the manifest.
+    #[serde(skip)]
+    pub inputs: Option<Arc<[RowShape]>>,
 }
 
 impl ModelInfo {
@@ -43,9 +47,33 @@ impl ModelInfo {
         !c.is_control() && !matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     }
 
-    /// What one position's activation takes on the wire.
+    /// The shape of the rows at a boundary.
+    #[inline]
+    pub fn row(&self, boundary: u16) -> RowShape {
+        if boundary == 0 { RowShape::TOKEN } else { self.input(boundary) }
+    }
+
+    /// The shape of the rows that a block takes. That is its boundary's, but for block 0, whose tokens are
+    /// [embedded](crate::Model::embed) first.
+    #[inline]
+    pub fn input(&self, block: u16) -> RowShape {
+        let listed = self.inputs.as_deref().and_then(|inputs| inputs.get(usize::from(block)));
+        listed.copied().unwrap_or(RowShape::plain(self.width))
+    }
+
+    /// The length of the longest row at any boundary.
+    pub fn longest_row(&self) -> usize {
+        self.most(RowShape::len)
+    }
+
+    /// The most that one position's activation takes on the wire, at any boundary.
     pub fn activation_bytes(&self) -> usize {
-        self.width * self.precision.bytes()
+        self.most(|row| row.bytes(self.precision))
+    }
+
+    fn most(&self, size: impl Fn(RowShape) -> usize) -> usize {
+        let inner = self.inputs.iter().flat_map(|inputs| inputs.iter().skip(1));
+        inner.map(|&row| size(row)).fold(size(RowShape::plain(self.width)), usize::max)
     }
 
     /// Checks that the model can follow `prompt` with `max_tokens` more.

@@ -10,8 +10,7 @@
 //! let model = Arc::new(Model::open(&"seeded:4".parse()?)?);
 //! let sampling = Sampling::new(7, 0.8);
 //!
-//! let mut activation = vec![0.0; model.info().width];
-//! model.embed(42, &mut activation);
+//! let mut activation = model.embed_all([42]);
 //! for index in 0..model.info().blocks {
 //!     let block = model.load_block(index)?;
 //!     block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut activation }]);
@@ -53,6 +52,7 @@ mod readout;
 mod recommended;
 mod recurrence;
 mod reference;
+mod row;
 mod sampling;
 pub mod sandbox;
 mod seeded;
@@ -82,6 +82,7 @@ pub use readout::{Logprobs, Pooler, Pooling};
 pub use recurrence::{CacheRoom, Recurrence, last_that};
 pub use reference::{Generated, Reference};
 pub use relay_kernels::{Kernels, Precision, ShortFloat};
+pub use row::RowShape;
 pub use sampling::{History, Sampling};
 pub use spec::ModelSpec;
 pub use text::{ATEM_END, ATEM_THOUGHTS, TemplateSource, Text};

@@ -55,7 +55,7 @@ impl Model {
     pub fn open_with(spec: &ModelSpec, kernels: Kernels) -> Result<Model, ModelError> {
         let (origin, blocks) = match *spec {
             ModelSpec::Seeded(blocks) => (Origin::Seeded(seeded::config(blocks)), blocks),
-            ModelSpec::Hashed(blocks) => (Origin::Hashed, blocks),
+            ModelSpec::Hashed(blocks) | ModelSpec::Ragged(blocks) => (Origin::Hashed, blocks),
             _ => return Ok(Model { kernels, ..Outline::read(spec)?.hash(None, |_, _| {})?.into() }),
         };
         let (width, vocabulary, context) = match &origin {
@@ -75,6 +75,8 @@ impl Model {
             context,
             end_tokens: Vec::new(),
             recurrence: None,
+            inputs: matches!(spec, ModelSpec::Ragged(_))
+                .then(|| (0..blocks).map(hashed::ragged_input).collect()),
         };
         Ok(Model { kernels, ..Model::new(info, origin) })
     }
@@ -198,10 +200,21 @@ impl Model {
         if self.checkpoint().is_some() { relay_kernels::on_threads(work) } else { work() }
     }
 
-    /// Writes the first block's input for `token`, which must be in the vocabulary. Only a holder of the
+    /// The first block's inputs for `tokens`, each as [`embed`](Self::embed) writes it.
+    pub fn embed_all(&self, tokens: impl IntoIterator<Item = u32, IntoIter: ExactSizeIterator>) -> Vec<f32> {
+        let (tokens, length) = (tokens.into_iter(), self.info.input(0).len());
+        let mut rows = vec![0.0; tokens.len() * length];
+        tokens.zip(rows.chunks_exact_mut(length)).for_each(|(token, row)| self.embed(token, row));
+        rows
+    }
+
+    /// Writes the first block's [input](ModelInfo::input) for `token`, which must be in the vocabulary. Only a holder of the
     /// first block can count on having the embedding: it panics if that cannot be loaded.
     pub fn embed(&self, token: u32, out: &mut [f32]) {
         assert!(token < self.info.vocabulary, "token {token} is outside the vocabulary");
+        assert_eq!(out.len(), self.info.input(0).len(), "the row has the first block's shape");
+        let (out, integers) = out.split_at_mut(self.info.width);
+        integers.fill(token as f32);
         match self.config() {
             Some(config) => self.load_embedding(config).expect("block 0 is loaded first").embed(token, out),
             None => out.copy_from_slice(&hashed::embed(token)),
@@ -328,6 +341,9 @@ impl Model {
     pub(crate) fn block_without_files(&self, index: u16) -> Block {
         match &self.origin {
             Origin::Seeded(config) => self.block_of(config, index, &Seeded::block(config, index)),
+            Origin::Hashed if self.info.inputs.is_some() => {
+                Block(Weights::Ragged { index, shapes: [index, index + 1].map(|it| self.info.input(it)) })
+            }
             Origin::Hashed => Block(Weights::Hashed { index }),
             Origin::Checkpoint(checkpoint) => {
                 let zeros = PartWeights::blank(checkpoint, Part::Block(index));
@@ -385,6 +401,7 @@ impl From<Checkpoint> for Model {
             recurrence: CacheCost::of_blocks(&checkpoint.manifest.config, checkpoint.manifest.precision())
                 .filter_map(CacheCost::recurrence)
                 .reduce(Recurrence::max),
+            inputs: None,
         };
         Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
     }

@@ -4,8 +4,9 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence};
+use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence, RowShape};
 use relay_kernels::Format;
+use std::iter;
 use std::time::{Duration, Instant};
 
 /// Blocks beyond these bytes are not timed: by then they have left the CPU's caches between turns.
@@ -26,7 +27,7 @@ pub struct Footprint {
     pub ends: u64,
     /// For each block's cache.
     pub caches: Vec<CacheCost>,
-    /// For one position's activation, as a node saves it.
+    /// For one position's activation at the largest boundary, as a node saves it.
     pub activation: u64,
 }
 
@@ -109,7 +110,7 @@ impl Model {
             cost.recurrence().and(self.info().recurrence).map_or(cost, CacheCost::Recurrent)
         };
         let caches = |config| CacheCost::of_blocks(config, self.info().precision).map(charged).collect();
-        let activation = (self.info().width * size_of::<f32>()) as u64;
+        let activation = (self.info().longest_row() * size_of::<f32>()) as u64;
         match &self.origin {
             Origin::Hashed => {
                 let caches = vec![CacheCost::Position(0); self.info().blocks.into()];
@@ -176,7 +177,9 @@ impl Model {
         };
         let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
         let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
-        Speed::of(BATCH, |batch| Ok(self.on_threads(|| self.time(&blocks, batch)) / timed))
+        Speed::of(BATCH, |batch| {
+            Ok(self.on_threads(|| time_step(&blocks, self.info().input(index), batch)) / timed)
+        })
     }
 
     /// Gives the time that so many rows take in each of `blocks` blocks. One block stands for all, so that a call's own
@@ -205,29 +208,35 @@ impl Model {
         };
         let block = self.block_without_files(index);
         let time = |rows: u32| {
-            let (mut cache, mut rows) = (block.new_cache(), vec![1.0; rows as usize * self.info().width]);
+            let (mut cache, mut rows) = (block.new_cache(), ones(self.info().input(index), rows));
             let start = Instant::now();
             self.on_threads(|| block.forward(&mut [Lane { cache: &mut cache, rows: &mut rows }]));
             Ok(start.elapsed())
         };
         Ok(median_of(PREFILL_ROWS, &time)? / PREFILL_ROWS)
     }
+}
 
-    fn time(&self, blocks: &[Block], batch: u32) -> Duration {
-        let mut rows = vec![1.0; batch as usize * self.info().width];
-        let mut pass = |block: &Block, caches: &mut Vec<_>| {
-            let lanes = caches.iter_mut().zip(rows.chunks_exact_mut(self.info().width));
-            block.forward(&mut lanes.map(|(cache, rows)| Lane { cache, rows }).collect::<Vec<_>>());
-        };
-        let mut caches: Vec<_> = blocks.iter().map(|block| vec![block.new_cache(); batch as usize]).collect();
-        // The first position allocates the caches, so only the second is like the rest.
-        let [_, second] = [(); 2].map(|()| {
-            let start = Instant::now();
-            blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches));
-            start.elapsed()
-        });
-        second
-    }
+/// Times a decode step of `batch` sessions through each of `blocks`, which all take rows of the shape `input`.
+fn time_step(blocks: &[Block], input: RowShape, batch: u32) -> Duration {
+    let pass = |block: &Block, caches: &mut Vec<_>| {
+        let mut rows = vec![ones(input, 1); batch as usize];
+        block.forward(&mut Vec::from_iter(
+            caches.iter_mut().zip(&mut rows).map(|(cache, rows)| Lane { cache, rows }),
+        ));
+    };
+    let mut caches: Vec<_> = blocks.iter().map(|block| vec![block.new_cache(); batch as usize]).collect();
+    // The first position allocates the caches, so only the second is like the rest.
+    let [_, second] = [(); 2].map(|()| {
+        let start = Instant::now();
+        blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches));
+        start.elapsed()
+    });
+    second
+}
+
+fn ones(shape: RowShape, rows: u32) -> Vec<f32> {
+    shape.rows(rows as usize, iter::repeat(1.0))
 }
 
 fn median_of(rows: u32, time: &impl Fn(u32) -> Result<Duration, ModelError>) -> Result<Duration, ModelError> {

@@ -119,9 +119,9 @@ impl Reference {
     ) -> Result<(), ModelError> {
         let info = self.model.info();
         let mut caches = self.new_caches(info.blocks);
-        let (mut inputs, mut rows) = ([prompt, &generated.tokens].concat(), Vec::new());
+        let mut inputs = [prompt, &generated.tokens].concat();
         while generated.tokens.len() < max_tokens {
-            self.embed(&inputs, &mut rows);
+            let mut rows = self.model.embed_all(inputs);
             self.forward(&mut caches, &mut rows)?;
             let activation = &rows[rows.len() - info.width..];
             let ControlFlow::Continue(token) = generated.add(activation, choose(activation)) else { break };
@@ -161,15 +161,14 @@ impl Reference {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// The activations of `tokens` after blocks `0..boundary`, as `[positions][width]`.
+    /// The activations of `tokens` after blocks `0..boundary`, in that boundary's [shape](crate::ModelInfo::input).
     pub fn activations(&self, tokens: &[u32], boundary: u16) -> Vec<f32> {
         self.try_activations(tokens, boundary).expect(RESIDENT)
     }
 
     /// The same, for any model.
     pub fn try_activations(&self, tokens: &[u32], boundary: u16) -> Result<Vec<f32>, ModelError> {
-        let mut rows = Vec::new();
-        self.embed(tokens, &mut rows);
+        let mut rows = self.model.embed_all(tokens.iter().copied());
         self.forward(&mut self.new_caches(boundary), &mut rows)?;
         Ok(rows)
     }
@@ -181,7 +180,11 @@ impl Reference {
     }
 
     /// Passes rows through the blocks that `caches` are for.
-    fn forward(&self, Caches { resident, others }: &mut Caches, rows: &mut [f32]) -> Result<(), ModelError> {
+    fn forward(
+        &self,
+        Caches { resident, others }: &mut Caches,
+        rows: &mut Vec<f32>,
+    ) -> Result<(), ModelError> {
         let start = resident.iter().chain(others.iter().flatten()).next().map_or(0, Cache::positions);
         let (info, mut reached, kept) = (self.model.info(), 0, resident.len() as u16);
         while reached < kept {
@@ -198,14 +201,6 @@ impl Reference {
             self.interventions.apply(info, index, start, rows);
         }
         Ok(())
-    }
-
-    fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {
-        let width = self.model.info().width;
-        rows.resize(tokens.len() * width, 0.0);
-        for (&token, row) in tokens.iter().zip(rows.chunks_exact_mut(width)) {
-            self.model.embed(token, row);
-        }
     }
 
     /// Chooses as a session that samples by itself does.

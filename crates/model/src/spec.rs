@@ -19,6 +19,8 @@ pub enum ModelSpec {
     /// `OWNER/REPOSITORY` on the Hugging Face Hub, perhaps with `@REVISION`, and then perhaps with `/FILE.gguf` or
     /// `:QUANTISATION`. `HF_ENDPOINT` names another server, and `HF_TOKEN` is sent if it is set.
     Hub(String),
+    /// `ragged:N`: the same as `hashed:N`, with rows whose shape differs from boundary to boundary.
+    Ragged(u16),
 }
 
 impl ModelSpec {
@@ -60,6 +62,7 @@ impl FromStr for ModelSpec {
         match name.split_once(':').map(|(origin, blocks)| (origin, blocks.parse())) {
             Some(("seeded", Ok(blocks @ 1..))) => Ok(Self::Seeded(blocks)),
             Some(("hashed", Ok(blocks @ 1..))) => Ok(Self::Hashed(blocks)),
+            Some(("ragged", Ok(blocks @ 1..))) => Ok(Self::Ragged(blocks)),
             Some(("http" | "https", _)) => Ok(Self::Url(name.into())),
             Some(("hf", _)) if is_hub_name(&name[3..]) => Ok(Self::Hub(name[3..].into())),
             _ if is_hub_name(name)
@@ -78,6 +81,7 @@ impl fmt::Display for ModelSpec {
         match self {
             Self::Seeded(blocks) => write!(f, "seeded:{blocks}"),
             Self::Hashed(blocks) => write!(f, "hashed:{blocks}"),
+            Self::Ragged(blocks) => write!(f, "ragged:{blocks}"),
             Self::Path(path) => path.display().fmt(f),
             Self::Url(url) => url.fmt(f),
             Self::Hub(name) => write!(f, "hf:{name}"),

@@ -126,11 +126,11 @@ fn batching_changes_no_bit() {
                 .map(|(rows, session)| rows.chunks_mut((1 + session % 5) * width))
                 .collect();
             for _ in 0..200 {
-                let lanes = caches
-                    .iter_mut()
-                    .zip(&mut chunks)
-                    .map(|(cache, chunks)| Lane { cache, rows: chunks.next().unwrap_or_default() });
+                let next = Vec::from_iter(chunks.iter_mut().map(|chunks| chunks.next().unwrap_or_default()));
+                let mut rows = Vec::from_iter(next.iter().map(|rows| rows.to_vec()));
+                let lanes = caches.iter_mut().zip(&mut rows).map(|(cache, rows)| Lane { cache, rows });
                 block.forward(&mut lanes.collect::<Vec<_>>());
+                next.into_iter().zip(rows).for_each(|(chunk, outputs)| chunk.copy_from_slice(&outputs));
             }
             assert_eq!(
                 sessions.iter().map(|rows| digest(rows)).collect::<Vec<_>>(),

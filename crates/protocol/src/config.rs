@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub bootstrap: Vec<Contact>,
     /// Its own link.
     pub link: Link,
-    /// What one position's activation costs on a link.
+    /// What one position's activation costs on a link, at the boundary with the longest rows.
     pub position_bytes: u32,
     /// How many blocks' time the output head takes.
     pub head_blocks: f32,
@@ -32,6 +32,21 @@ pub struct NodeConfig {
     pub strategy: Strategy,
     /// The source of all its random choices. It must differ between two starts of one node.
     pub seed: u64,
+}
+
+impl NodeConfig {
+    /// What one row of a boundary other than the first costs on a link.
+    pub(crate) fn row_bytes(&self, boundary: u16) -> u32 {
+        share_of(
+            self.position_bytes,
+            self.model.input(boundary).len() as f32 / self.model.longest_row() as f32,
+        )
+    }
+}
+
+/// So large a `share` of `bytes`. The whole is exact.
+pub(crate) fn share_of(bytes: u32, share: f32) -> u32 {
+    (f64::from(bytes) * f64::from(share)).round() as u32
 }
 
 /// A peer's offer.

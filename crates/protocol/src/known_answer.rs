@@ -1,6 +1,6 @@
 //! The known-answer test: the fixed input that each block is given, and the right answer to it.
 
-use relay_model::{Lane, Model, ModelError, question};
+use relay_model::{Lane, Model, ModelError, ModelInfo, question};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Floats;
@@ -16,21 +16,18 @@ pub trait AnswerKey: Send + Sync {
 
 /// What a sound holder of a block answers. It loads the block, and so checks the weights by their hashes.
 pub fn true_answer(model: &Model, block: u16) -> Result<u64, ModelError> {
-    let (weights, width) = (model.load_block(block)?, model.info().width);
-    let mut rows = input(block, width);
-    if block == 0 {
-        let tokens = std::mem::replace(&mut rows, Floats::from_elem(0.0, POSITIONS as usize * width));
-        tokens.iter().zip(rows.chunks_mut(width)).for_each(|(&token, row)| model.embed(token as u32, row));
-    }
+    let (weights, input) = (model.load_block(block)?, input(model.info(), block));
+    let mut rows =
+        if block == 0 { model.embed_all(input.iter().map(|&token| token as u32)) } else { input.into_vec() };
     weights.forward(&mut [Lane { cache: &mut weights.new_cache(), rows: &mut rows }]);
     Ok(answer(&rows))
 }
 
 /// The first block is given tokens.
-pub(crate) fn input(block: u16, width: usize) -> Floats {
+pub(crate) fn input(model: &ModelInfo, block: u16) -> Floats {
     match block {
         0 => (0..POSITIONS).map(|token| token as f32).collect(),
-        _ => question(POSITIONS as usize * width).collect(),
+        _ => model.row(block).rows(POSITIONS as usize, question(usize::MAX)).into(),
     }
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct Outbox<E> {
     /// The most of its time that bulk is handed at once, where its speed is in doubt.
     longest_burst: Duration,
     pub position_bytes: u32,
+    /// The length of a row that takes those bytes.
+    longest_row: usize,
     most_rows_per_frame: u32,
     /// When the uplink will have sent all that it has been given.
     free_at: Time,
@@ -41,7 +43,8 @@ impl<E> Outbox<E> {
             link: config.link,
             longest_burst: Duration::MAX,
             position_bytes: config.position_bytes,
-            most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
+            longest_row: config.model.longest_row(),
+            most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.longest_row() + 10)).max(1) as u32,
             free_at: Time::ZERO,
             busy: Duration::ZERO,
             lag: Duration::ZERO,
@@ -66,7 +69,7 @@ impl<E> Outbox<E> {
     /// Queues an output, and charges the uplink if it is a message.
     pub fn push(&mut self, now: Time, output: Output<E>) {
         if let Output::Send { message, .. } = &output {
-            let time = self.link.up_time(charged_bytes(message.wire_bytes(self.position_bytes)));
+            let time = self.link.up_time(charged_bytes(self.wire_bytes(&message)));
             self.free_at = self.free_at.max(now) + time;
             self.busy += time;
         }
@@ -89,6 +92,17 @@ impl<E> Outbox<E> {
 
     pub fn free_at(&self) -> Time {
         self.free_at
+    }
+
+    /// What a message takes on a link, going by the length of its own rows.
+    pub fn wire_bytes(&self, message: &Message) -> u32 {
+        let share = match message {
+            Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => {
+                (rows.values.len() / rows.prefixes.len().max(1)) as f32 / self.longest_row as f32
+            }
+            _ => 1.0,
+        };
+        message.wire_bytes(crate::config::share_of(self.position_bytes, share.min(1.0)))
     }
 
     /// The time to send `bytes`, in ms.

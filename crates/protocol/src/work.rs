@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Blocks, Cache, History, Interventions, Model, ModelError, NotFinite, Sampling, SpanLane};
+use relay_model::{
+    Blocks, Cache, History, Interventions, Model, ModelError, ModelInfo, NotFinite, Sampling, SpanLane,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::time::from_ms;
 use crate::{Cost, MOST_DRAFTS, Sampler, SessionId, Span};
 
-/// Activations, `[positions][width]`. A step of the hashed model fits without an allocation.
+/// The rows of some positions, one after another. A step of the hashed model fits without an allocation.
 pub type Floats = SmallVec<[f32; 4]>;
 
 /// Names one replica's KV cache on one peer. Never used twice.
@@ -110,7 +112,7 @@ pub struct Job {
     pub tap: Option<u16>,
     /// Or several, in rising order.
     pub recorded: Vec<u16>,
-    /// The rows of each that it has reached, as `[boundaries][positions][width]`.
+    /// The rows of each that it has reached, one boundary after another: see [`tapped_rows`](Self::tapped_rows).
     pub tapped: Floats,
     /// What the session changes in the outputs of these blocks.
     pub interventions: Interventions,
@@ -164,6 +166,18 @@ impl Job {
     /// The blocks of its pass that the worker has yet to compute.
     pub fn uncomputed(&self) -> Span {
         Span::new(self.reached.min(self.pass.end), self.pass.end)
+    }
+
+    /// Each boundary in `tapped`, with its rows.
+    pub fn tapped_rows<'a>(&'a self, model: &'a ModelInfo) -> impl Iterator<Item = (u16, &'a [f32])> {
+        let (mut rest, boundaries) = (&self.tapped[..], self.span.start + 1..=self.reached);
+        boundaries.filter(|&boundary| self.taps(boundary)).map_while(move |boundary| {
+            Some((boundary, rest.split_off(..self.positions as usize * model.row(boundary).len())?))
+        })
+    }
+
+    fn taps(&self, boundary: u16) -> bool {
+        self.tap == Some(boundary) || self.recorded.contains(&boundary)
     }
 
     /// How many outputs the head runs on.
@@ -386,11 +400,14 @@ impl Worker {
     fn compute(&self, jobs: &mut [Job], caches: &mut [Caches], within: Span) -> Result<(), ModelError> {
         let moving = jobs.iter_mut().zip(caches).filter(|(job, _)| job.uncomputed().overlaps(within));
         let mut moving: SmallVec<[_; 8]> = moving.collect();
-        let lanes = moving.iter_mut().map(|(job, caches)| self.lane(job, caches, within));
+        let mut rows: SmallVec<[_; 8]> = moving.iter_mut().map(|(job, _)| self.take_inputs(job)).collect();
+        let lanes =
+            moving.iter_mut().zip(&mut rows).map(|((job, caches), rows)| lane(job, caches, within, rows));
         self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
-        for (job, _) in &mut moving {
+        for ((job, _), rows) in moving.iter_mut().zip(rows) {
+            job.values = rows.into();
             job.interventions.apply(self.model.info(), job.reached - 1, job.start, &mut job.values);
-            if job.tap == Some(job.reached) || job.recorded.contains(&job.reached) {
+            if job.taps(job.reached) {
                 job.tapped.extend_from_slice(&job.values);
             }
         }
@@ -402,29 +419,14 @@ impl Worker {
         Ok(())
     }
 
-    /// The lane that takes a job through its blocks `within`. The job counts as having reached their end.
-    fn lane<'a>(&self, job: &'a mut Job, caches: &'a mut Caches, within: Span) -> SpanLane<'a> {
-        assert_eq!(caches.span, job.span, "a slot keeps its blocks");
-        assert!(job.reached >= job.pass.start, "a job skips no block");
-        let (blocks, width) = (job.uncomputed().intersect(within), self.model.info().width);
-        let skipped = usize::from(blocks.start - job.span.start);
-        let caches = &mut caches.blocks[skipped..][..blocks.len().into()];
-        for cache in caches.iter_mut().filter(|it| it.positions() != job.start) {
-            assert!(
-                cache.positions().wrapping_sub(job.start) <= MOST_DRAFTS,
-                "a job must continue its cache"
-            );
-            cache.truncate(job.start);
+    /// The inputs of a job's next block.
+    fn take_inputs(&self, job: &mut Job) -> Vec<f32> {
+        let values = std::mem::take(&mut job.values);
+        if job.reached == 0 && (job.slot.is_replica() || values.len() == job.positions as usize) {
+            self.model.embed_all(values.iter().map(|&token| token as u32))
+        } else {
+            values.into_vec()
         }
-        if blocks.start == 0 && (job.slot.is_replica() || job.values.len() == job.positions as usize) {
-            let tokens =
-                std::mem::replace(&mut job.values, Floats::from_elem(0.0, job.positions as usize * width));
-            for (&token, row) in tokens.iter().zip(job.values.chunks_mut(width)) {
-                self.model.embed(token as u32, row);
-            }
-        }
-        job.reached = blocks.end;
-        SpanLane { blocks: blocks.blocks(), caches, rows: &mut job.values }
     }
 
     fn take_caches(&mut self, job: &Job) -> Caches {
@@ -432,6 +434,21 @@ impl Worker {
             .remove(&job.slot)
             .unwrap_or_else(|| Caches { span: job.span, blocks: self.blocks.new_caches(job.span.blocks()) })
     }
+}
+
+/// The lane that takes a job's `rows` through its blocks `within`. The job counts as having reached their end.
+fn lane<'a>(job: &mut Job, caches: &'a mut Caches, within: Span, rows: &'a mut Vec<f32>) -> SpanLane<'a> {
+    assert_eq!(caches.span, job.span, "a slot keeps its blocks");
+    assert!(job.reached >= job.pass.start, "a job skips no block");
+    let blocks = job.uncomputed().intersect(within);
+    let skipped = usize::from(blocks.start - job.span.start);
+    let caches = &mut caches.blocks[skipped..][..blocks.len().into()];
+    for cache in caches.iter_mut().filter(|it| it.positions() != job.start) {
+        assert!(cache.positions().wrapping_sub(job.start) <= MOST_DRAFTS, "a job must continue its cache");
+        cache.truncate(job.start);
+    }
+    job.reached = blocks.end;
+    SpanLane { blocks: blocks.blocks(), caches, rows }
 }
 
 #[cfg(test)]

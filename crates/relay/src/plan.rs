@@ -76,7 +76,7 @@ struct Speed {
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let model = match args.model {
-        ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => Model::open(&args.model)?,
+        ModelSpec::Seeded(_) | ModelSpec::Hashed(_) | ModelSpec::Ragged(_) => Model::open(&args.model)?,
         _ => Outline::read(&args.model)?.into_sketch(),
     };
     let (footprint, blocks) = (model.footprint(), model.info().blocks);

@@ -59,11 +59,8 @@ impl SmallModel {
     /// The last block's outputs for `tokens`, which follow those in `read`.
     fn forward(&self, read: &mut Read, tokens: &[u32]) -> Result<Vec<f32>, ModelError> {
         let info = self.model.info();
-        let mut rows = vec![0.0; tokens.len() * info.width];
-        for (&token, row) in tokens.iter().zip(rows.chunks_exact_mut(info.width)) {
-            // Only the padding of a larger head has a higher id.
-            self.model.embed(token.min(info.vocabulary - 1), row);
-        }
+        // Only the padding of a larger head has a higher id.
+        let mut rows = self.model.embed_all(tokens.iter().map(|&token| token.min(info.vocabulary - 1)));
         self.blocks.forward(&mut [SpanLane {
             blocks: 0..info.blocks,
             caches: &mut read.caches,

@@ -4,7 +4,7 @@
 
 use axum::response::Response;
 use futures::StreamExt;
-use relay_model::{Model, NotFinite};
+use relay_model::{Model, ModelInfo, NotFinite, RowShape};
 use relay_protocol::{Floats, Request};
 
 use super::order::{self, Prompt};
@@ -19,8 +19,9 @@ const HARMLESS: [&str; 6] = ["user", "metadata", "seed", "temperature", "top_k",
 
 pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let model = caller.model().clone();
-    let (last_block, width) = (model.info().blocks - 1, model.info().width);
+    let last_block = model.info().blocks - 1;
     let (blocks, mut shape) = read_blocks(&mut fields, last_block)?;
+    let width = common_width(model.info(), &blocks)?;
     let final_norm = fields.take("final_norm")?;
     let verify = fields.take("verify")?;
     // Elsewhere this asks for what is done anyway.
@@ -56,8 +57,10 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
             match step {
                 Ok(Step::Output(activations)) => {
                     // transformers applies the final norm to the last of its hidden states, and to no other.
-                    let final_norm = final_norm.unwrap_or(blocks[written(&file)] == last_block);
-                    file = append(&caller, file, activations, final_norm).await?;
+                    let block = blocks[written(&file)];
+                    let final_norm = final_norm.unwrap_or(block == last_block);
+                    file =
+                        append(&caller, file, activations, model.info().row(block + 1), final_norm).await?;
                 }
                 Ok(Step::Notice(_)) => {}
                 Err(error) if error.most_positions.is_some() && at_once > 1 => at_once = at_once.div_ceil(2),
@@ -82,15 +85,28 @@ fn read_blocks(fields: &mut Fields, last: u16) -> Result<(Vec<u16>, Vec<usize>),
     }
 }
 
+/// How many floats the outputs of `blocks` have. One array cannot hold states of two sizes.
+fn common_width(model: &ModelInfo, blocks: &[u16]) -> Result<usize, ApiError> {
+    let (first, floats) = (blocks[0], |block: u16| model.row(block + 1).floats);
+    let Some(&other) = blocks.iter().find(|&&block| floats(block) != floats(first)) else {
+        return Ok(floats(first));
+    };
+    let sizes =
+        format!("block {first} gives {} numbers and block {other} gives {}", floats(first), floats(other));
+    Err(ApiError::bad_field("blocks", format_args!("{sizes}; ask for them separately")))
+}
+
 async fn append(
     caller: &Caller,
     mut file: Vec<u8>,
     activations: Floats,
+    shape: RowShape,
     final_norm: bool,
 ) -> Result<Vec<u8>, ApiError> {
     let encode = move |model: &Model| {
-        for states in activations.chunks(POSITIONS_AT_ONCE * model.info().width) {
-            let states = if final_norm { model.final_norm(states) } else { states.to_vec() };
+        for states in activations.chunks(POSITIONS_AT_ONCE * shape.len()) {
+            let states = shape.floats_of(states);
+            let states = if final_norm { model.final_norm(&states) } else { states };
             NotFinite::check(&states)?;
             file.extend(little_endian(&states));
         }

@@ -145,7 +145,7 @@ impl Caller {
     /// Charges for `count` taps of up to so many `rows`, each of which gathers all its activations in the gateway. Says how many may run at once.
     pub fn charge_taps(&self, rows: usize, count: usize, verify: Option<bool>) -> Result<usize, ApiError> {
         let verified = self.verifies(verify);
-        let each = rows * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
+        let each = rows * self.model().info().longest_row() * size_of::<f32>() * (1 + usize::from(verified));
         let at_once = (TAPS_BYTES / each.max(1)).min(count).clamp(1, batch::MOST_AT_ONCE);
         self.charge.add(each * at_once).map(|()| at_once)
     }

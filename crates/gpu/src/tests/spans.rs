@@ -34,7 +34,7 @@ fn rows(count: usize) -> Vec<f32> {
     question(count * WIDTH).collect()
 }
 
-fn lane<'a>(blocks: Range<u16>, caches: &'a mut [Cache], rows: &'a mut [f32]) -> SpanLane<'a> {
+fn lane<'a>(blocks: Range<u16>, caches: &'a mut [Cache], rows: &'a mut Vec<f32>) -> SpanLane<'a> {
     SpanLane { caches: &mut caches[blocks.start.into()..blocks.end.into()], blocks, rows }
 }
 

@@ -12,7 +12,7 @@ use super::floats::activation_floats;
 #[derive(Clone, Copy, Debug)]
 pub struct Tariff {
     position_bytes: u64,
-    /// How many floats one activation of the toy model has.
+    /// How many floats the toy model's longest row has. A shorter one pays its share.
     width: u64,
     vocabulary: u32,
 }
@@ -22,7 +22,7 @@ impl Tariff {
     pub fn new(model: &ModelInfo, position_bytes: u32) -> Tariff {
         Tariff {
             position_bytes: position_bytes.into(),
-            width: model.width as u64,
+            width: model.longest_row() as u64,
             vocabulary: model.vocabulary,
         }
     }

@@ -21,6 +21,14 @@ fn every_session_whose_caller_chooses_the_tokens_outlives_random_storms() {
 }
 
 #[test]
+fn every_session_outlives_random_storms_where_rows_differ_in_size() {
+    let ragged = Options { ragged: true, ..ordinary() };
+    are_outlived(0..60, &ragged);
+    are_outlived(60..100, &Options { drafts: true, ..ragged.clone() });
+    are_outlived(100..140, &Options { drafts: true, liars: true, ..ragged });
+}
+
+#[test]
 fn every_session_outlives_random_storms_with_any_one_optimisation_off() {
     for setting in ["standbys=false", "migration=false", "place_by_region=false"] {
         are_outlived(0..60, &Options { strategy: vec![setting.into()], ..ordinary() });

@@ -37,7 +37,9 @@ impl Outline {
                 ModelSpec::Path(path) => (Location::on_disk(path), None),
                 ModelSpec::Url(url) => (Location::at_url(url), None),
                 ModelSpec::Hub(name) => Location::on_hub(name, commit)?,
-                ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => return Err("it has no files".into()),
+                ModelSpec::Seeded(_) | ModelSpec::Hashed(_) | ModelSpec::Ragged(_) => {
+                    return Err("it has no files".into());
+                }
             };
             let contents = match gguf {
                 Some(file) => gguf::read(&folder, &file)?,

@@ -34,7 +34,7 @@ pub struct Intervention {
     pub positions: Positions,
     /// Whether `vector` takes the output's place. Otherwise it is added.
     pub replaces: bool,
-    /// `[width]`.
+    /// `[width]`. If the output has several residual streams, it applies to each.
     pub vector: Vec<f32>,
 }
 
@@ -47,7 +47,7 @@ pub enum Positions {
     At(Vec<u32>),
 }
 
-/// Whether a row is of the kind that peers challenge each other with. No session may have a block compute one.
+/// Whether a row with these floats is of the kind that peers challenge each other with. No session may have a block compute one.
 pub fn is_reserved_row(row: &[f32]) -> bool {
     row.iter().all(|value| RESERVED_MAGNITUDES.contains(&value.abs()))
 }
@@ -98,11 +98,13 @@ impl Interventions {
         if here.is_empty() {
             return;
         }
-        for (row, position) in rows.chunks_exact_mut(model.width).zip(start..) {
+        let shape = model.row(block + 1);
+        for (row, position) in rows.chunks_exact_mut(shape.len()).zip(start..) {
+            let row = &mut row[..shape.floats];
             let mut changed: Option<Vec<f32>> = None;
             for change in here.iter().filter(|it| it.positions.contains(position)) {
                 for (value, &given) in
-                    changed.get_or_insert_with(|| row.to_vec()).iter_mut().zip(&change.vector)
+                    changed.get_or_insert_with(|| row.to_vec()).iter_mut().zip(change.vector.iter().cycle())
                 {
                     *value = if change.replaces { given } else { *value + given };
                 }

@@ -44,11 +44,13 @@ fn neither_chunks_nor_neighbours_in_a_batch_change_a_bit() {
     let (mut batched, mut cache) = (inputs, block.new_cache());
     for rows in batched.chunks_mut(131 * 256) {
         let mut hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].repeat(3 * 64);
+        let mut outputs = rows.to_vec();
         block.forward(&mut [
             Lane { cache: &mut block.new_cache(), rows: &mut hostile },
-            Lane { cache: &mut block.new_cache(), rows: &mut [] },
-            Lane { cache: &mut cache, rows },
+            Lane { cache: &mut block.new_cache(), rows: &mut Vec::new() },
+            Lane { cache: &mut cache, rows: &mut outputs },
         ]);
+        rows.copy_from_slice(&outputs);
     }
     assert_eq!(alone, batched);
 }

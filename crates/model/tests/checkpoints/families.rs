@@ -1,10 +1,10 @@
 //! Tiny checkpoints of each family, as transformers saved them and as llama.cpp's converter wrote them, in several
 //! files each. `scripts/check-families.py` records them with transformers' logits.
 
-use crate::common::{self, embed, forward, step};
+use crate::common::{self, embed, forward, pass};
 use crate::{configure, copy_of, open};
 use half::bf16;
-use relay_model::{CacheCost, Checkpoint, Kernels, Lane, Model, PAGE_POSITIONS, Recurrence};
+use relay_model::{Block, CacheCost, Checkpoint, Kernels, Lane, Model, PAGE_POSITIONS, Recurrence};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -76,15 +76,20 @@ fn every_family_gives_the_logits_of_transformers_from_both_kinds_of_file() {
     }
 }
 
+/// Each block, with the length of the rows that it takes.
+fn blocks(model: &Model) -> impl Iterator<Item = (Block, usize)> {
+    (0..model.info().blocks).map(|index| (model.load_block(index).unwrap(), model.info().input(index).len()))
+}
+
 #[test]
 fn no_family_s_bits_depend_on_the_batch_the_chunks_the_threads_or_the_cpu() {
     for case in cases() {
         let model = case.open(Kernels::best());
-        let (inputs, width) = (embed(&model, &case.tokens), model.info().width);
+        let inputs = embed(&model, &case.tokens);
         let mut alone = inputs.clone();
-        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+        for (block, length) in blocks(&model) {
             let mut cache = block.new_cache();
-            alone.chunks_mut(width).for_each(|row| step(&block, &mut cache, row));
+            alone = alone.chunks(length).flat_map(|row| pass(&block, &mut cache, row)).collect();
         }
 
         for (kernels, (threads, chunk)) in
@@ -92,19 +97,21 @@ fn no_family_s_bits_depend_on_the_batch_the_chunks_the_threads_or_the_cpu() {
         {
             let (model, mut batched) = (case.open(kernels), inputs.clone());
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-            for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+            for (block, length) in blocks(&model) {
                 let mut cache = block.new_cache();
-                for rows in batched.chunks_mut(chunk * width) {
+                for mut rows in std::mem::take(&mut batched).chunks(chunk * length).map(<[f32]>::to_vec) {
                     // Copies of a row crowd its experts, which must not push it out.
-                    let mut rivals = rows[..width].repeat(9);
-                    let mut hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].repeat(width / 2);
+                    let mut rivals = rows[..length].repeat(9);
+                    let hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].into_iter().cycle();
+                    let mut hostile = hostile.take(2 * length).collect();
                     pool.install(|| {
                         block.forward(&mut [
                             Lane { cache: &mut block.new_cache(), rows: &mut rivals },
                             Lane { cache: &mut block.new_cache(), rows: &mut hostile },
-                            Lane { cache: &mut cache, rows },
+                            Lane { cache: &mut cache, rows: &mut rows },
                         ])
                     });
+                    batched.extend(rows);
                 }
             }
             assert!(bits(&alone) == bits(&batched), "{:?} with {kernels:?}", case.path);
@@ -116,15 +123,15 @@ fn no_family_s_bits_depend_on_the_batch_the_chunks_the_threads_or_the_cpu() {
 fn every_family_takes_drafts_back_without_a_trace() {
     for case in cases() {
         let model = case.open(Kernels::best());
-        let (mut rows, width) = (embed(&model, &case.tokens), model.info().width);
-        let (straight, drafts) = (forward(&model, rows.clone()), embed(&model, &case.tokens[3..35]));
-        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
-            let mut cache = block.new_cache();
-            for rows in rows.chunks_mut(21 * width) {
+        let mut rows = embed(&model, &case.tokens);
+        let straight = forward(&model, rows.clone());
+        for (block, length) in blocks(&model) {
+            let (mut cache, inputs) = (block.new_cache(), std::mem::take(&mut rows));
+            for chunk in inputs.chunks(21 * length) {
                 let committed = cache.positions();
-                step(&block, &mut cache, &mut drafts.clone());
+                pass(&block, &mut cache, &inputs[3 * length..35 * length]);
                 cache.truncate(committed);
-                step(&block, &mut cache, rows);
+                rows.extend(pass(&block, &mut cache, chunk));
             }
         }
         assert!(bits(&rows) == bits(&straight), "{:?}", case.path);
@@ -137,14 +144,12 @@ fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
     for case in cases() {
         let model = case.open(Kernels::best());
         // Past a kept state, and past the fold after it.
-        let length = if model.info().recurrence.is_some() { 1360 } else { case.tokens.len() };
-        let tokens = Vec::from_iter(case.tokens.iter().copied().cycle().take(length));
-        let (mut inputs, width) = (embed(&model, &tokens), model.info().width);
-        for (index, block) in
-            (0..model.info().blocks).map(|index| model.load_block(index).unwrap()).enumerate()
-        {
-            let (mut whole, mut outputs) = (block.new_cache(), inputs.clone());
-            step(&block, &mut whole, &mut outputs);
+        let positions = if model.info().recurrence.is_some() { 1360 } else { case.tokens.len() };
+        let tokens = Vec::from_iter(case.tokens.iter().copied().cycle().take(positions));
+        let mut inputs = embed(&model, &tokens);
+        for (index, (block, length)) in blocks(&model).enumerate() {
+            let mut whole = block.new_cache();
+            let outputs = pass(&block, &mut whole, &inputs);
             let is_recurrent = matches!(model.footprint().caches[index], CacheCost::Recurrent(_));
             let can_reach = |cut| !is_recurrent || Recurrence::cut(cut, whole.positions()) == cut;
             for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize).filter(|&cut| can_reach(cut)) {
@@ -152,12 +157,12 @@ fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
                 for start in [cut, cut / 2].into_iter().filter(|&start| can_reach(start)) {
                     let mut astray = whole.clone();
                     astray.truncate(start);
-                    step(&block, &mut astray, &mut inputs[..9 * width].to_vec());
+                    pass(&block, &mut astray, &inputs[..9 * length]);
                 }
                 clone.truncate(cut);
-                let mut rest = inputs[cut as usize * width..].to_vec();
-                step(&block, &mut clone, &mut rest);
-                assert!(bits(&rest) == bits(&outputs[cut as usize * width..]), "{:?} from {cut}", case.path);
+                let rest = pass(&block, &mut clone, &inputs[cut as usize * length..]);
+                let straight = &outputs[outputs.len() / positions * cut as usize..];
+                assert!(bits(&rest) == bits(straight), "{:?} from {cut}", case.path);
             }
             inputs = outputs;
         }

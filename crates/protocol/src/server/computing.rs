@@ -22,7 +22,7 @@ impl Server {
         for (id, job) in self.batcher.finish(now, &self.lag, jobs) {
             // The name may have gone to a new replica since the batch began, but the slot never does.
             if let Some(replica) = self.table.live.get_mut(&id).filter(|replica| replica.slot == job.slot) {
-                replica.finish(now, &mut self.out, &job);
+                replica.finish(now, &mut self.out, &self.model, &job);
                 self.on_changed(now, id, true);
             }
         }
@@ -70,7 +70,7 @@ impl Server {
     fn start_self_test(&mut self, now: Time) {
         let store = self.table.store();
         let [page, last] = [PAGE_POSITIONS, self_test::POSITIONS].map(|it| store.room().taken_by(it));
-        let jobs = self.self_test.start(now, self.span, self.model.width, store.unused(self.span) / page);
+        let jobs = self.self_test.start(now, self.span, &self.model, store.unused(self.span) / page);
         let inputs = jobs.len() as u32 / u32::from(self.span.len());
         self.make_room(now, self.span, (inputs - 1) * page + last);
         let slots: Vec<_> = jobs.iter().map(|job| job.slot).collect();

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use relay_model::ModelInfo;
+
 pub(super) use crate::known_answer::POSITIONS;
 use crate::{challenge, known_answer, *};
 
@@ -79,8 +81,7 @@ impl SelfTest {
 
     /// The jobs of a run, in a KV cache with so many `free_pages`. Each block has its own, so that any two holders can be
     /// compared wherever they overlap. The answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
-    pub fn start(&mut self, now: Time, span: Span, width: usize, free_pages: u32) -> Vec<Job> {
-        let count = POSITIONS as usize * width;
+    pub fn start(&mut self, now: Time, span: Span, model: &ModelInfo, free_pages: u32) -> Vec<Job> {
         let job = |nth: u8, block: u16, values| {
             Job::new(Slot::of_self_test(nth, block), Span::new(block, block + 1), 0, POSITIONS, values)
         };
@@ -90,12 +91,12 @@ impl SelfTest {
             askers = self.take_challenges(free_pages.clamp(1, CHALLENGES_PER_RUN));
             jobs = Vec::new();
             for (nth, (&asker, &stamp)) in (0..).zip(&askers) {
-                let input = challenge::input(asker, stamp, count);
-                jobs.extend(span.blocks().map(|block| job(nth, block, input.clone())));
+                let input = |block| challenge::input(asker, stamp, model.input(block));
+                jobs.extend(span.blocks().map(|block| job(nth, block, input(block))));
             }
         } else {
             askers = std::mem::take(&mut self.waiting);
-            jobs = span.blocks().map(|block| job(0, block, known_answer::input(block, width))).collect();
+            jobs = span.blocks().map(|block| job(0, block, known_answer::input(model, block))).collect();
         }
         self.running = Some(Run { askers, is_of_challenges, began: now });
         jobs

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Model, ModelSpec, Reference, Sampling};
+use relay_model::{Intervention, Interventions, Model, ModelSpec, Positions, Reference, Sampling};
 use relay_protocol::*;
 
 use crate::bench::*;
@@ -35,10 +35,15 @@ struct Drafts {
 
 /// Three holders of each block.
 fn swarm_of(model: &Arc<Model>) -> Swarm {
+    swarm_with(model, &Vec::from_iter((0..model.info().blocks).map(|block| Span::new(block, block + 1))))
+}
+
+/// Three holders of each span.
+fn swarm_with(model: &Arc<Model>, spans: &[Span]) -> Swarm {
     let of_model =
         |config| NodeConfig { model: model.info().clone(), head_blocks: model.head_blocks(), ..config };
-    let peers = Vec::from_iter((0..3 * model.info().blocks).map(|nth| {
-        let config = peer_config(node(10 + nth), Span::new(nth / 3, nth / 3 + 1));
+    let peers = Vec::from_iter((0..3 * spans.len() as u16).map(|nth| {
+        let config = peer_config(node(10 + nth), spans[usize::from(nth / 3)]);
         Bench::computing(PeerConfig { node: of_model(config.node.clone()), ..config }, model.clone())
     }));
     let config = of_model(node_config(CLIENT, vec![contact(peers[0].id())]));
@@ -114,6 +119,41 @@ fn a_session_with_drafts_outlives_the_loss_of_a_hop_and_is_followed_up() {
             let text = begin(swarm, &model, 230, verify);
             let cached = say(swarm, &model, [&text[..], &[2, 3, 4]].concat(), verify, false).cached;
             assert!(cached > 230, "{cached}");
+        }
+    }
+}
+
+/// Three holders have blocks 0..4, so one replica records boundaries of three sizes.
+#[test]
+fn a_session_is_given_each_boundary_s_own_rows_where_they_differ_in_size() {
+    let model = Arc::new(Model::open(&ModelSpec::Ragged(6)).unwrap());
+    let change =
+        |block| Intervention { block, positions: Positions::From(3), replaces: false, vector: vec![0.25; 4] };
+    let interventions = Interventions::from(vec![change(0), change(2)]);
+    let (reference, prompt) =
+        (Reference::new(model.clone()).unwrap().with(interventions.clone()), Vec::from_iter(0..70));
+    for (earlier_taps, last) in [(vec![], 1), (vec![], 3), (vec![1, 2, 3, 4, 5], 6), (vec![1, 2], 4)] {
+        for verify in [Verify::Off, Verify::Always] {
+            let expected =
+                earlier_taps.iter().chain([&last]).flat_map(|&it| reference.activations(&prompt, it));
+            let request = Request {
+                earlier_taps: earlier_taps.clone(),
+                interventions: interventions.clone(),
+                ..Request::tap(prompt.clone(), last)
+            };
+            let (mut swarm, mut given) =
+                (swarm_with(&model, &[Span::new(0, 4), Span::new(4, 6)]), Vec::new());
+            swarm.client.ask(swarm.now, request.verifying(verify));
+            loop {
+                match swarm.next() {
+                    Seen::Message(envelope) => swarm.deliver(envelope),
+                    Seen::Event(SessionEvent::Activations { values, .. }) => given.extend(values),
+                    Seen::Event(SessionEvent::Done(_)) => break,
+                    Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+                    Seen::Event(_) | Seen::Nothing => {}
+                }
+            }
+            assert!(given == Vec::from_iter(expected), "{earlier_taps:?} and {last}, {verify:?}");
         }
     }
 }

@@ -54,6 +54,9 @@ pub struct Args {
     /// Have answers run to the end of small KV caches of unequal sizes
     #[arg(long)]
     cache_ends: bool,
+    /// Compute a model whose rows differ in size from boundary to boundary
+    #[arg(long)]
+    ragged: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -81,6 +84,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
+        ragged,
         strategy,
         trace,
         redraw,
@@ -97,6 +101,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
+        ragged,
         strategy,
         trace,
         redraw,

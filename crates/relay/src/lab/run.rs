@@ -98,7 +98,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
     }
     let history = if args.simulate {
         let (seeded, redraw, trace) = (args.seeded, args.redraw.unwrap_or(0), args.trace);
-        simulate(&scenario, &sim::Options { run: options, seeded, late: false, redraw, trace }, progress)?
+        simulate(
+            &scenario,
+            &sim::Options { run: options, seeded, ragged: false, late: false, redraw, trace },
+            progress,
+        )?
     } else {
         processes::run(&scenario, &options, out()?, |status| progress(status))?
     };

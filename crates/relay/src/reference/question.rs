@@ -214,11 +214,12 @@ impl Question {
         });
         let embedding = embedding.transpose()?;
         let states_after = |&block: &u16| {
-            let outputs = reference.try_activations(&prompt, block + 1)?;
+            let shape = info.row(block + 1);
+            let outputs = shape.floats_of(&reference.try_activations(&prompt, block + 1)?);
             let is_normed = line.final_norm.unwrap_or(block + 1 == info.blocks);
             let states = if is_normed { model.final_norm(&outputs) } else { outputs };
             NotFinite::check(&states)?;
-            anyhow::Ok(states.chunks(info.width).map(<[f32]>::to_vec).collect())
+            anyhow::Ok(states.chunks(shape.floats).map(<[f32]>::to_vec).collect())
         };
         let hidden_states = line.hidden_states.iter().map(states_after).collect::<Result<_, _>>()?;
         let logits = line.logits.then(last_outputs).transpose()?;

@@ -386,7 +386,9 @@ pub fn default_model(memory: &Memory) -> anyhow::Result<Model> {
 /// A name that came from another node must not be taken for a file of ours.
 fn open_built_in(name: &str) -> anyhow::Result<Model> {
     match name.parse()? {
-        spec @ (ModelSpec::Seeded(_) | ModelSpec::Hashed(_)) => Ok(Model::open(&spec)?),
+        spec @ (ModelSpec::Seeded(_) | ModelSpec::Hashed(_) | ModelSpec::Ragged(_)) => {
+            Ok(Model::open(&spec)?)
+        }
         _ => bail!("the swarm names a file of ours, {name:?}, as its model"),
     }
 }

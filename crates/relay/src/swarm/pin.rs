@@ -94,7 +94,9 @@ impl Label {
     /// Whether any model could have this label: a checkpoint's hash, or a test model's kind and depth.
     pub fn is_well_formed(text: &str) -> bool {
         match text.split_once('-') {
-            Some((kind, blocks)) => ["seeded", "hashed"].contains(&kind) && blocks.parse::<u16>().is_ok(),
+            Some((kind, blocks)) => {
+                ["seeded", "hashed", "ragged"].contains(&kind) && blocks.parse::<u16>().is_ok()
+            }
             None => HEXLOWER.decode(text.as_bytes()).is_ok_and(|hash| hash.len() == 16),
         }
     }

@@ -108,11 +108,12 @@ impl Pipeline {
         rows: &Rows,
     ) -> bool {
         let is_current = self.replicas.get(source).is_some_and(|it| it.copy_serial == serial);
+        let length = self.replicas.get(source).map_or(0, |it| shared.config.model.row(it.span.end).len());
         let is_shaped = rows.count() > 0
             && rows.drafts == 0
             && rows.start < progress.length() + progress.window
             && rows.end() <= self.outputs().limit()
-            && rows.values.len() == rows.prefixes.len() * shared.config.model.width;
+            && rows.values.len() == rows.prefixes.len() * length;
         let reader = self.replicas.iter_mut().find(|it| it.bridge_from(source).is_some());
         let Some(Replica { bridge: Some(bridge), span, .. }) = reader else { return false };
         let is_beyond_log = self.flow.end(span.start).is_none_or(|end| end < rows.start);

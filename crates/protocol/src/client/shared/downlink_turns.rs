@@ -46,6 +46,7 @@ impl Shared {
     }
 
     fn downlink_time(&self, rows: u32) -> Duration {
-        rows * from_ms(crate::config::transfer_ms(self.config.position_bytes, self.config.link.down_mbit))
+        let output_bytes = self.config.row_bytes(self.config.model.blocks);
+        rows * from_ms(crate::config::transfer_ms(output_bytes, self.config.link.down_mbit))
     }
 }

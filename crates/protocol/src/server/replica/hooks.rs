@@ -29,13 +29,16 @@ impl Replica {
         if is_tap { row / self.hooks.recorded.len().max(1) as u32 } else { row }
     }
 
-    /// Adds a job's rows to its recording. No honest session that records has drafts.
-    pub(super) fn record(&mut self, job: &Job) {
+    /// Adds a job's rows to its recording. Zeros make each as long as the longest. No honest session that records has drafts.
+    pub(super) fn record(&mut self, model: &ModelInfo, job: &Job) {
         let Some(log) = self.tapped.as_mut().filter(|_| job.drafts == 0) else { return self.give_up_tap() };
-        let width = job.values.len() / job.positions as usize;
+        let boundaries = Vec::from_iter(job.tapped_rows(model));
         for (index, position) in (job.start..job.start + job.positions).enumerate() {
-            for rows in job.tapped.chunks(job.values.len()) {
-                log.push(self.inputs.prefix_at(position), &rows[index * width..][..width]);
+            for &(boundary, rows) in &boundaries {
+                let length = model.row(boundary).len();
+                let mut row = rows[index * length..][..length].to_vec();
+                row.resize(log.row_length(), 0.0);
+                log.push(self.inputs.prefix_at(position), &row);
             }
         }
     }
