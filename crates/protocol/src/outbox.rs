@@ -74,7 +74,7 @@ impl<E> Outbox<E> {
     /// Queues an output, and charges the uplink if it is a message.
     pub fn push(&mut self, now: Time, output: Output<E>) {
         if let Output::Send { message, .. } = &output {
-            let time = self.link.up_time(charged_bytes(self.wire_bytes(&message)));
+            let time = self.link.up_time(charged_bytes(self.wire_bytes(message)));
             self.free_at = self.free_at.max(now) + time;
             self.busy += time;
         }
