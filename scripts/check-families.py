@@ -23,6 +23,7 @@ import torch
 import transformers
 from compressed_tensors.compressors import pack_to_int32
 from safetensors.torch import load_file, save_file
+from transformers.integrations.finegrained_fp8 import Fp8Dequantize
 from transformers.integrations.mxfp4 import convert_moe_packed_tensors
 
 import checking
@@ -72,6 +73,14 @@ GEMMA_4 = {
     "final_logit_softcapping": 3.0, "use_bidirectional_attention": "vision"}
 MINIMAX_M3 = {**EXPERTS, "num_hidden_layers": 3, "dense_intermediate_size": 64, "shared_intermediate_size": 32,
               "max_position_embeddings": 1024}
+QWEN_4 = {
+    **QWEN_3_5, "num_hidden_layers": 3, "hc_lowrank": 32, "indexer_n_heads": 16, "indexer_kv_heads": 1, "indexer_head_dim": 16,
+    "indexer_budget": WINDOW}
+DEEPSEEK_V4 = {
+    "num_hidden_layers": 3, "num_key_value_heads": 1, "head_dim": 32, "qk_rope_head_dim": 8, "q_lora_rank": 32, "o_groups": 2,
+    "o_lora_rank": 32, "sliding_window": WINDOW, "index_n_heads": 16, "index_head_dim": 16, "index_topk": 6, "n_routed_experts": 4,
+    "num_experts_per_tok": 2, "moe_intermediate_size": 32, "swiglu_limit": 1.5, "rope_theta": 1000.0, "compress_rope_theta": 5000.0,
+    "max_position_embeddings": 1024, "rope_scaling": {"type": "yarn", "factor": 8.0, "original_max_position_embeddings": 128}}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -119,6 +128,22 @@ CHECKPOINTS = {
         **MINIMAX_M3, "mlp_layer_types": ["sparse", "dense", "sparse"], "layer_types": ["indexed_attention"] * 3,
         "swiglu_limit": 1.0, "swiglu_alpha": 1.25,
         "index_n_heads": 2, "index_head_dim": 16, "index_block_size": 6, "index_topk_blocks": 4, "index_local_blocks": 2}),
+    "qwen4-moe": ("qwen4_moe_text", {
+        **QWEN_4, "layer_types": ["linear_attention"] * 2 + ["full_attention"], "output_gate_type": "sigmoid", "num_experts": 4,
+        "num_experts_per_tok": 2, "moe_intermediate_size": 32, "shared_expert_intermediate_size": 32, "ple_layer_ids": [2],
+        "ple_embed_dim": 128, "heads_per_ngram": 2, "ngram_vocab_size_base": 100, "split_ngram_parts": 4}),
+    # Its pools do not end where pages do.
+    "qwen4": ("qwen4_text", {**QWEN_4, "layer_types": ["full_attention", "linear_attention", "full_attention"],
+                             "hc_count": 3, "indexer_compress_ratio": 3}),
+    # As DeepSeek publishes it: with its names for settings and tensors, in FP8, and with its experts in FP4.
+    "deepseek-v4-fp4": ("deepseek_v4", {**DEEPSEEK_V4, "compress_ratios": [0, 4, 128], "num_hash_layers": 2}),
+    "deepseek-v4": ("deepseek_v4", {
+        **DEEPSEEK_V4, "hc_mult": 3, "mlp_layer_types": ["moe", "hash_moe", "moe"],
+        "layer_types": ["heavily_compressed_attention", "compressed_sparse_attention", "sliding_attention"],
+        "compress_rates": {"compressed_sparse_attention": 3, "heavily_compressed_attention": 10}}),
+    "glm-5.2": ("glm_moe_dsa", {
+        **DEEPSEEK, **UNGROUPED, **INDEXER, "n_routed_experts": 4, "num_experts_per_tok": 2, "num_hidden_layers": 3,
+        "indexer_types": ["full", "shared", "shared"], "rope_parameters": {"rope_type": "default", "rope_theta": 1000.0}}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -139,6 +164,7 @@ WRAPPERS = {
     "muse-glimmer": ("muse_glimmer", {"vision_config": {**VISION, "pos_emb_height": 2, "pos_emb_width": 2},
                                       "out_hidden_size": 32, "projector_hidden_size": 8}),
     "minimax-m3": ("minimax_m3_vl", {"vision_config": {**VISION, "image_size": 4}, "projector_hidden_size": 8}),
+    "qwen4-moe": ("qwen4_moe", {"vision_config": QWEN_VISION}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -174,12 +200,18 @@ def make_model(name, width, **changes):
     torch.manual_seed(1)
     for key, tensor in model.state_dict().items():
         steps = torch.randint(-3, 4, tensor.shape) / 2
-        if key.endswith(("layer_scalar", "router.scale", "per_expert_scale")):
+        if "tid2eid" in key:
+            tensor.copy_(torch.rand(len(tensor), config.n_routed_experts).argsort()[:, : tensor.shape[1]])
+        elif not tensor.is_floating_point():
+            continue
+        elif "hc" in key and key.endswith(("scale", "base")):
+            tensor.copy_(1 + steps / 4 if key.endswith("scale") else steps)
+        elif key.endswith(("layer_scalar", "router.scale", "per_expert_scale")):
             tensor.copy_(0.875 + steps / 4)
         elif kind == "gemma4_text" and "q_norm" in key:  # Nothing else scales its attention.
             tensor.copy_((1 + steps / 8) / 4)
         elif "norm" in key:
-            lacks_one = kind.startswith(("gemma3", "qwen3_5", "minimax_m3")) and "linear_attn" not in key
+            lacks_one = kind.startswith(("gemma3", "qwen3_5", "qwen4", "minimax_m3")) and "linear_attn" not in key
             lacks_one |= kind == "muse_glimmer_text" and "layernorm" in key
             tensor.copy_((not lacks_one) + steps / 8)
         elif "A_log" in key:  # From heads that hardly forget to heads that forget at once.
@@ -187,7 +219,7 @@ def make_model(name, width, **changes):
         elif "correction" in key:
             tensor.copy_((torch.randn(tensor.shape) / 8).bfloat16())
         elif "bias" in key or "sinks" in key:
-            tensor.copy_(steps if "sinks" in key else steps / 4)
+            tensor.copy_(steps if "sinks" in key or "position_bias" in key else steps / 4)
         elif "embed" in key and not config.tie_word_embeddings:
             tensor.copy_(steps)
         else:
@@ -200,7 +232,7 @@ def make_model(name, width, **changes):
 
 
 def save(model, folder):
-    tensors = {key: tensor.bfloat16() for key, tensor in model.state_dict().items()
+    tensors = {key: tensor.bfloat16() if tensor.is_floating_point() else tensor for key, tensor in model.state_dict().items()
                  if not (key == "lm_head.weight" and model.config.tie_word_embeddings)}
     model.save_pretrained(folder, state_dict=tensors, max_shard_size=model.num_parameters() * 3 // 2)
     letters = ["<|endoftext|>", "AB", *(chr(ord("A") + index) for index in range(VOCABULARY - 2))]
@@ -282,6 +314,38 @@ def to_int4(model, folder):
     rewrite(folder, {"text_config": text, "architectures": ["KimiK25ForConditionalGeneration"]}, change)
 
 
+def to_fp4(model, folder, settings):
+    """Stores DeepSeek V4 as it is published. transformers' own code says what those bytes stand for."""
+    plain, widened = folder.with_name("plain"), {}
+    shutil.copytree(folder, plain)
+
+    def change(key, tensor):
+        name = key.removeprefix("model.").replace("hc_head.hc_", "hc_head_").replace(".attn.norm.", ".attn.kv_norm.")
+        if ".experts." in key:
+            codes, tiles = torch.randint(-128, 128, (len(tensor), len(tensor[0]) // 2), dtype=torch.int8), (1, 32)
+            exponent = (tensor.float().std() / 4).log2().round()
+        elif re.search(r"attn\.(wq_.|wkv|wo_.)\.|indexer\.wq_b|shared_experts", key):
+            exponent, tiles = (tensor.float().abs().max() / 448).log2().ceil(), (FP8_TILE, FP8_TILE)
+            codes = (tensor / 2**exponent).to(torch.float8_e4m3fn)
+        else:
+            return {name: tensor}
+        grid = [length // tile for length, tile in zip(tensor.shape, tiles)]
+        scales = (2 ** (exponent + torch.randint(-(".experts." not in key), 1 + (".experts." in key), grid))).to(torch.float8_e8m0fnu)
+        widened[key] = Fp8Dequantize(None)._dequantize_one(codes, scales)
+        return {name: codes, name.removesuffix("weight") + "scale": scales}
+
+    config = json.loads((folder / "config.json").read_text())
+    added = ["layer_types", "mlp_layer_types", "compress_rates", "rope_parameters", "partial_rotary_factor"]
+    (folder / "config.json").write_text(json.dumps({key: value for key, value in config.items() if key not in added}))
+    quantisation = {"quant_method": "fp8", "scale_fmt": "ue8m0", "weight_block_size": [FP8_TILE, FP8_TILE]}
+    rewrite(folder, settings | {"quantization_config": quantisation, "expert_dtype": "fp4"}, change)
+    rewrite(plain, settings, lambda key, tensor: {key: widened.get(key, tensor)})
+    gguf_layouts.write(plain, folder.with_name("model.gguf"))
+    model = type(model).from_pretrained(plain, dtype=torch.float32, attn_implementation="eager")
+    shutil.rmtree(plain)
+    return model
+
+
 def as_published(folder, settings):
     """transformers saves some settings in another form than their publishers, and we gave it theirs."""
     text = json.loads((folder / "config.json").read_text())["text_config"]
@@ -293,7 +357,7 @@ def as_published(folder, settings):
 
 
 def positions_of(name):
-    return POSITIONS + PAST_FOLDS * (name.startswith("qwen3.5") or name == "minimax-m3")
+    return POSITIONS + PAST_FOLDS * (name.startswith(("qwen3.5", "qwen4")) or name in ["minimax-m3", "deepseek-v4-fp4"])
 
 
 def logits(model, positions):
@@ -315,8 +379,13 @@ def build(name, width, llama_cpp, out):
         theirs = logits(to_fp8(model, folder), positions)
         shutil.rmtree(out / "plain")
         return {"folder": theirs}
-    if name == "minimax-m3-text":
+    if name in ["minimax-m3-text", "qwen4", "deepseek-v4"]:
         return {"folder": logits(model, positions)}
+    if name == "deepseek-v4-fp4":
+        return dict.fromkeys(["folder", "model.gguf"], logits(to_fp4(model, folder, CHECKPOINTS[name][1]), positions))
+    if name == "glm-5.2":
+        gguf_layouts.write(folder, out / "model.gguf")
+        return dict.fromkeys(["folder", "model.gguf"], logits(model, positions))
     if name.endswith("mxfp4"):
         to_mxfp4(model, folder)
     if name.endswith("int4"):

@@ -1,4 +1,4 @@
-"""Gemma 4, Muse Glimmer and MiniMax-M3, each on a chain of three peers, with all that a session can have.
+"""The newest families, each on a chain of three peers, with all that a session can have.
 
 A client that is short of CPU sends no drafts. So `crates/protocol/tests/strangers/families.rs` tells the same story in virtual time,
 where it is sure to.
@@ -19,7 +19,8 @@ ANSWER_TOKENS = 60
 SAMPLING = {"temperature": 0.3, "seed": 5, "logit_bias": {"1": -100}}
 
 
-@pytest.mark.parametrize("name", ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text"])
+@pytest.mark.parametrize("name", ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text",
+                                  "qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"])
 def test_a_verified_session_outlives_a_kill_and_is_followed_up(tmp_path, name):
     folder = tmp_path / name
     shutil.copytree(FIXTURES / folder.name / "folder", folder)

@@ -25,7 +25,7 @@ impl Geometry {
             | Projection::Sparse(LatentConfig { latent_width, rotary_width, .. }, _) => {
                 (1, 0, latent_width + rotary_width, latent_width)
             }
-            Projection::Gated(_) | Projection::Recurrent(_) | Projection::Varied(..) => return None,
+            _ => return None,
         };
         let indexer = if let Projection::Sparse(_, indexer) = projection { Some(indexer) } else { None };
         Some(Geometry { heads, kv_heads, value_heads, key_width, value_width, indexer })

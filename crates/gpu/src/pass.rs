@@ -198,7 +198,9 @@ impl Pass<'_> {
             Activation::ClampedSwiGlu { sharpness, limit } => {
                 self.elementwise("clamped_swiglu", rows, 1, RowArgs { sharpness, limit, ..plain })
             }
-            Activation::GatedGelu => unreachable!("the plan leaves it to the CPU"),
+            Activation::GatedGelu | Activation::CappedSwiGlu { .. } => {
+                unreachable!("the plan leaves it to the CPU")
+            }
         }
     }
 

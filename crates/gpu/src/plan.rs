@@ -7,9 +7,9 @@ use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
-    IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Shape, Shared, Style, Tensor,
-    Updates, Variation,
+    Activation, AttentionConfig, Config, Ends, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
+    HeadNorms, IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape,
+    Shared, Style, Tensor, Updates, Variation,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,9 +36,14 @@ pub struct Plan {
 impl Plan {
     /// It follows from the model alone, and needs no GPU.
     pub fn new(shape: Shape) -> Plan {
-        let layers = shape.config.layers.iter().zip(&shape.blocks);
-        let blocks = layers.map(|(layer, formats)| check_block(&shape, layer, formats).err()).collect();
-        let head = check_format(shape.head).and(check_outputs(shape.config.vocabulary)).err();
+        let check = |(index, (layer, formats))| {
+            require(shape.config.has_plain_rows(index), "rows with more than one residual stream")?;
+            check_block(&shape, layer, formats)
+        };
+        let layers = (0..shape.config.blocks()).zip(shape.config.layers.iter().zip(&shape.blocks));
+        let blocks = layers.map(|block| check(block).err()).collect();
+        let has_norm = require(shape.config.style.ends != Ends::Unnormed, "logits without a norm");
+        let head = has_norm.and(check_format(shape.head)).and(check_outputs(shape.config.vocabulary)).err();
         Plan { blocks, head, shape }
     }
 
@@ -187,7 +192,11 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
             latent_width + rotary_width
         }
         Projection::Gated(_) | Projection::Varied(_, Variation::Gate) => return Err("gated attention".into()),
-        Projection::Recurrent(_) => return Err("a recurrent state".into()),
+        Projection::Recurrent(_) | Projection::SigmoidRecurrent(_) => return Err("a recurrent state".into()),
+        Projection::Following(..) => return Err("another block's picks".into()),
+        Projection::Compressed(_) | Projection::Varied(_, Variation::GatedWithIndexer(_)) => {
+            return Err("summaries of positions".into());
+        }
     };
     if let Projection::Sparse(_, IndexerConfig { heads, head_width, chosen, pairing: _ }) = projection {
         let is_usual = heads <= MOST_HEADS && head_width <= MOST_KEY_WIDTH && chosen <= MOST_CHOSEN;
@@ -216,7 +225,7 @@ fn check_experts(config: ExpertsConfig) -> Result<(), String> {
     let ExpertsConfig { router, inner_width, shared, activation, biased: _, gate_up: _ } = config;
     let RouterConfig {
         experts,
-        scoring: _,
+        scoring,
         corrected: _,
         groups: _,
         chosen: _,
@@ -224,7 +233,12 @@ fn check_experts(config: ExpertsConfig) -> Result<(), String> {
         normalised: _,
         scale: _,
     } = router;
-    require(activation != Activation::GatedGelu, "experts with the activation GatedGelu")?;
+    let is_known = matches!(activation, Activation::SwiGlu | Activation::ClampedSwiGlu { .. });
+    require(is_known, &format!("experts with the activation {activation:?}"))?;
+    require(
+        matches!(scoring, Scoring::Softmax | Scoring::Sigmoid),
+        &format!("a router that scores by {scoring:?}"),
+    )?;
     require(!matches!(shared, Shared::Gated(_)), "a shared expert with a gate")?;
     require(shared == Shared::None || activation == Activation::SwiGlu, "a shared expert that is no SwiGLU")?;
     require(experts <= MOST_EXPERTS, &format!("{experts} experts"))?;

@@ -146,6 +146,18 @@ impl KvCache {
         });
         KvCache { shape: self.shape, positions: positions.len(), pages }
     }
+
+    /// The same, followed by the `others`, in rising order, of `other`, which has the same shape.
+    pub fn gather_with(&self, positions: &[usize], other: &KvCache, others: &[usize]) -> KvCache {
+        assert_eq!(self.shape, other.shape);
+        let [first, last] = [others[0], others[others.len() - 1]].map(|position| position / PAGE_POSITIONS);
+        let pages = [&self.pages[..], &other.pages[first..=last]].concat();
+        let moved = others
+            .iter()
+            .map(|position| position - first * PAGE_POSITIONS + self.pages.len() * PAGE_POSITIONS);
+        let both = KvCache { shape: self.shape, positions: pages.len() * PAGE_POSITIONS, pages };
+        both.gather(&Vec::from_iter(positions.iter().copied().chain(moved)))
+    }
 }
 
 /// Fills the first slots of `page` from these `positions` of `cache`, whose numbers are as large as a `T`.

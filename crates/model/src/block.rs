@@ -1,9 +1,9 @@
 //! The unit that peers serve.
 
-use crate::RowShape;
 use crate::cache::{Cache, Lane, Memory};
 use crate::decoder::Layer;
 use crate::hashed::{self, RunningHash};
+use crate::{ModelError, RowShape};
 
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
@@ -25,13 +25,18 @@ pub(crate) enum Weights {
 impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
-        let memory = match &self.0 {
-            Weights::Decoder(layer) => layer.new_memory(),
+        match &self.0 {
+            Weights::Decoder(layer) => layer.new_cache(),
             Weights::Hashed { index } | Weights::Ragged { index, .. } => {
-                Memory::Hashed(RunningHash::new(*index))
+                Cache::new(Memory::Hashed(RunningHash::new(*index)))
             }
-        };
-        Cache::new(memory)
+        }
+    }
+
+    /// Fails once weights that stay on disk, as Qwen4's table of n-grams does, could not be read. The rows that needed them were NaN.
+    #[inline]
+    pub fn check(&self) -> Result<(), ModelError> {
+        if let Weights::Decoder(layer) = &self.0 { layer.check() } else { Ok(()) }
     }
 
     /// Its weights, if they are those of a [narrow](Layer::is_narrow) decoder.
@@ -52,7 +57,7 @@ impl Block {
         let length = match &self.0 {
             Weights::Decoder(layer) => {
                 layer.forward(lanes);
-                layer.width
+                layer.output_length()
             }
             Weights::Hashed { .. } => {
                 lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows));

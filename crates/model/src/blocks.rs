@@ -113,6 +113,7 @@ impl Blocks {
                     let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
                     block
                         .forward(&mut passing.map(|lane| lane.in_block(index)).collect::<SmallVec<[_; 8]>>());
+                    block.check()?;
                 }
                 // Rows stay on the device until a lane begins or ends, or a block is the CPU's.
                 Held::Device(first) => {

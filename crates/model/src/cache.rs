@@ -1,6 +1,6 @@
 //! A session's state in one block.
 
-use crate::decoder::RecurrentCache;
+use crate::decoder::{RecurrentCache, SummaryCache, Trail};
 use crate::hashed::RunningHash;
 use crate::page::DeviceCache;
 use crate::{NotFinite, PAGE_POSITIONS, Recurrence};
@@ -13,6 +13,14 @@ pub struct Cache {
     memory: Memory,
     /// The first position whose output was not finite.
     spoilt_from: Option<u32>,
+    extras: Option<Box<Extras>>,
+}
+
+/// What few blocks remember beside their `Memory`.
+#[derive(Clone, Debug, Default)]
+struct Extras {
+    summaries: Vec<SummaryCache>,
+    ngrams: Trail,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +60,14 @@ impl Lane<'_> {
 
 impl Cache {
     pub(crate) fn new(memory: Memory) -> Cache {
-        Cache { memory, spoilt_from: None }
+        Cache { memory, spoilt_from: None, extras: None }
+    }
+
+    pub(crate) fn with_summaries(self, summaries: Vec<SummaryCache>) -> Cache {
+        Cache {
+            extras: (!summaries.is_empty()).then(|| Extras { summaries, ..Extras::default() }.into()),
+            ..self
+        }
     }
 
     /// How many positions it holds, which is also the position of the next row.
@@ -88,6 +103,10 @@ impl Cache {
                 Memory::Hashed(hash) => hash.truncate(positions),
                 Memory::Device(cache) => cache.truncate(positions),
             }
+            if let Some(extras) = &mut self.extras {
+                extras.summaries.iter_mut().for_each(|cache| cache.truncate(positions as usize));
+                extras.ngrams.truncate(positions as usize);
+            }
         }
     }
 
@@ -121,6 +140,18 @@ impl Cache {
     pub(crate) fn kv_heads_mut(&mut self) -> &mut [KvCache] {
         let Memory::Decoder(heads) = &mut self.memory else { panic!("the cache is another model's") };
         heads
+    }
+
+    pub(crate) fn summaries(&self) -> &[SummaryCache] {
+        self.extras.as_ref().map_or(&[], |extras| &extras.summaries)
+    }
+
+    pub(crate) fn summaries_mut(&mut self) -> &mut [SummaryCache] {
+        self.extras.as_mut().map_or(&mut [], |extras| &mut extras.summaries)
+    }
+
+    pub(crate) fn ngrams(&mut self) -> &mut Trail {
+        &mut self.extras.get_or_insert_default().ngrams
     }
 
     pub(crate) fn recurrent(&mut self) -> &mut RecurrentCache {

@@ -2,9 +2,9 @@
 //! bits as before.
 
 pub use crate::decoder::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GateUp, GroupedConfig, HeadNorms,
-    IndexerConfig, LatentConfig, LayerConfig, Pairing, PooledIndexerConfig, Projection, Rope, RouterConfig,
-    Scoring, Shared, Source, Style, Table, Tensor, Updates, Variation,
+    Activation, AttentionConfig, CompressedConfig, Config, Ends, ExpertsConfig, FeedForwardConfig, GateUp,
+    GroupedConfig, HeadNorms, IndexerConfig, LatentConfig, LayerConfig, Lookup, Pairing, PooledIndexerConfig,
+    Projection, Rope, RouterConfig, Scoring, Shared, Source, Style, Table, Tensor, Updates, Variation,
 };
 pub use crate::random::bits as random_bits;
 

@@ -1,6 +1,6 @@
 //! What everyone in a swarm must know of its model.
 
-use crate::{InputError, Precision, Recurrence, RowShape};
+use crate::{CacheRoom, InputError, Precision, Recurrence, RowShape};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -28,6 +28,9 @@ pub struct ModelInfo {
     /// What its recurrent blocks' caches take, if it has such blocks. Only a holder needs this, and has it from the manifest.
     #[serde(skip)]
     pub recurrence: Option<Recurrence>,
+    /// What a session's cache takes whatever its length, in positions. Only blocks with summaries take any.
+    #[serde(skip)]
+    pub upkeep: u32,
     /// What each block takes, unless that is `width` floats for all. This too follows from the manifest.
     #[serde(skip)]
     pub inputs: Option<Arc<[RowShape]>>,
@@ -59,6 +62,11 @@ impl ModelInfo {
     pub fn input(&self, block: u16) -> RowShape {
         let listed = self.inputs.as_deref().and_then(|inputs| inputs.get(usize::from(block)));
         listed.copied().unwrap_or(RowShape::plain(self.width))
+    }
+
+    /// A holder's cache of `capacity` positions.
+    pub fn cache_room(&self, capacity: u32) -> CacheRoom {
+        CacheRoom { capacity, recurrence: self.recurrence, upkeep: self.upkeep }
     }
 
     /// The length of the longest row at any boundary.

@@ -9,9 +9,9 @@ use crate::text::{TemplateSource, Text, TextSettings};
 use crate::{
     Block, CacheCost, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
-use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
+use crate::{NotFinite, Outline, Part, Precision, RowShape, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of every checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
@@ -42,7 +42,7 @@ pub struct Model {
 pub(crate) enum Origin {
     Seeded(Config),
     Hashed,
-    Checkpoint(Box<Checkpoint>),
+    Checkpoint(Arc<Checkpoint>),
 }
 
 impl Model {
@@ -75,6 +75,7 @@ impl Model {
             context,
             end_tokens: Vec::new(),
             recurrence: None,
+            upkeep: 0,
             inputs: matches!(spec, ModelSpec::Ragged(_))
                 .then(|| (0..blocks).map(hashed::ragged_input).collect()),
         };
@@ -88,8 +89,8 @@ impl Model {
 
     /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
     /// have its shape is checked now, and that they have its bytes as each chunk is read.
-    pub fn with_origin(mut self, files: Outline) -> Result<Model, ModelError> {
-        let Origin::Checkpoint(checkpoint) = &mut self.origin else {
+    pub fn with_origin(self, files: Outline) -> Result<Model, ModelError> {
+        let Origin::Checkpoint(checkpoint) = &self.origin else {
             return Err(files.mismatch(&self.info.name));
         };
         checkpoint.set_origin(files)?;
@@ -169,9 +170,9 @@ impl Model {
     /// Loads one block's weights, for the CPU.
     pub fn load_block(&self, index: u16) -> Result<Block, ModelError> {
         self.load_ends_beside(index)?;
-        let Some(checkpoint) = self.checkpoint() else { return Ok(self.block_without_files(index)) };
+        let Origin::Checkpoint(checkpoint) = &self.origin else { return Ok(self.block_without_files(index)) };
         let build = |weights: &PartWeights<'_>| self.block_of(&checkpoint.manifest.config, index, weights);
-        PartWeights::load(checkpoint, Part::Block(index), build)
+        PartWeights::load_to_keep(checkpoint, Part::Block(index), build)
     }
 
     pub(crate) fn load_block_on(&self, device: &dyn Device, index: u16) -> Result<DeviceWeights, ModelError> {
@@ -387,22 +388,25 @@ impl Model {
 
 impl From<Checkpoint> for Model {
     fn from(checkpoint: Checkpoint) -> Model {
-        let Config { width, vocabulary, context, .. } = checkpoint.manifest.config;
+        let (config, precision) = (&checkpoint.manifest.config, checkpoint.manifest.precision());
+        let Config { width, vocabulary, context, .. } = *config;
+        let inputs: Arc<[RowShape]> = config.boundaries().map(|boundary| boundary.shape()).collect();
         let info = ModelInfo {
             name: checkpoint.name.clone(),
             id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
             manifest: Some(checkpoint.hash()),
-            precision: checkpoint.manifest.precision(),
-            blocks: checkpoint.manifest.config.blocks(),
+            precision,
+            blocks: config.blocks(),
             width,
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
-            recurrence: CacheCost::of_blocks(&checkpoint.manifest.config, checkpoint.manifest.precision())
+            recurrence: CacheCost::of_blocks(config, precision)
                 .filter_map(CacheCost::recurrence)
                 .reduce(Recurrence::max),
-            inputs: None,
+            upkeep: config.layers.iter().map(|layer| layer.attention.upkeep(precision)).max().unwrap_or(0),
+            inputs: Some(inputs).filter(|inputs| inputs.iter().any(|&row| row != RowShape::plain(width))),
         };
-        Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
+        Model::new(info, Origin::Checkpoint(Arc::new(checkpoint)))
     }
 }

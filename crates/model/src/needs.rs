@@ -50,7 +50,15 @@ impl CacheCost {
     }
 
     pub(crate) fn of_blocks(config: &Config, precision: Precision) -> impl Iterator<Item = CacheCost> {
-        config.layers.iter().map(move |layer| layer.attention.cache_cost(config.width, precision))
+        (0..config.blocks()).zip(&config.layers).map(move |(index, layer)| {
+            match (layer.attention.cache_cost(config.width, precision), config.streams().zip(config.ngrams()))
+            {
+                (CacheCost::Recurrent(own), Some((streams, ngrams))) if ngrams.block == index => {
+                    CacheCost::Recurrent(ngrams.add_to(own, streams.count, config.width))
+                }
+                (cost, _) => cost,
+            }
+        })
     }
 
     pub(crate) fn recurrence(self) -> Option<Recurrence> {

@@ -72,22 +72,28 @@ pub struct CacheRoom {
     pub capacity: u32,
     /// The model's.
     pub recurrence: Option<Recurrence>,
+    /// The [model's](crate::ModelInfo::upkeep).
+    pub upkeep: u32,
 }
 
 impl CacheRoom {
     /// The room that a session of so many positions takes. One that fits by its positions always fits alone.
     #[inline]
     pub fn taken_by(self, positions: u32) -> u32 {
-        let Some(recurrence) = self.recurrence else { return positions };
+        let with_upkeep = positions
+            .saturating_add(self.upkeep * u32::from(positions > 0))
+            .min(self.capacity)
+            .max(positions);
+        let Some(recurrence) = self.recurrence else { return with_upkeep };
         let scaled = u128::from(recurrence.session_bytes(positions)) * u128::from(self.capacity);
         let share = scaled.div_ceil(recurrence.cache_bytes(self.capacity).max(1).into());
-        positions.max(share.min(self.capacity.into()) as u32)
+        with_upkeep.max(share.min(self.capacity.into()) as u32)
     }
 
     /// By how many positions a session that has so many can grow in that much more `room`, and no more than `room`.
     #[inline]
     pub fn growth_within(self, positions: u32, room: u32) -> u32 {
-        if self.recurrence.is_none() {
+        if self.recurrence.is_none() && self.upkeep == 0 {
             return room;
         }
         let most = self.taken_by(positions).saturating_add(room);
@@ -119,7 +125,7 @@ mod tests {
     #[test]
     fn sessions_of_any_length_that_have_room_fit_in_the_cache_s_bytes() {
         for capacity in [1, 70, 1024, 2049, 16_384, 131_072] {
-            let room = CacheRoom { capacity, recurrence: Some(QWEN_27B) };
+            let room = CacheRoom { capacity, recurrence: Some(QWEN_27B), upkeep: 0 };
             for length in 1..=capacity {
                 let count = capacity / room.taken_by(length);
                 assert!(
@@ -132,8 +138,21 @@ mod tests {
     }
 
     #[test]
+    fn a_session_pays_its_upkeep_once_and_still_fits_alone() {
+        let room = CacheRoom { capacity: 1000, recurrence: None, upkeep: 300 };
+        assert_eq!(
+            [0, 1, 600, 900, 1000].map(|positions| room.taken_by(positions)),
+            [0, 301, 900, 1000, 1000]
+        );
+        assert_eq!(
+            [(0, 100), (0, 400), (1, 100)].map(|(positions, more)| room.growth_within(positions, more)),
+            [0, 100, 100]
+        );
+    }
+
+    #[test]
     fn a_session_does_not_grow_into_a_page_or_a_fold_that_has_no_room() {
-        let room = CacheRoom { capacity: 16_384, recurrence: Some(QWEN_27B) };
+        let room = CacheRoom { capacity: 16_384, recurrence: Some(QWEN_27B), upkeep: 0 };
         let growths = [(0, 100), (1, 100), (200, 100), (600, 100), (8000, 100)];
         assert_eq!(
             growths.map(|(positions, more)| room.growth_within(positions, more)),

@@ -198,6 +198,7 @@ impl Reference {
         for (cache, index) in others.iter_mut().zip(self.kept..) {
             let block = self.model.load_block(index)?;
             block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
+            block.check()?;
             self.interventions.apply(info, index, start, rows);
         }
         Ok(())

@@ -20,7 +20,7 @@ pub fn true_answer(model: &Model, block: u16) -> Result<u64, ModelError> {
     let mut rows =
         if block == 0 { model.embed_all(input.iter().map(|&token| token as u32)) } else { input.into_vec() };
     weights.forward(&mut [Lane { cache: &mut weights.new_cache(), rows: &mut rows }]);
-    Ok(answer(&rows))
+    weights.check().map(|()| answer(&rows))
 }
 
 /// The first block is given tokens.

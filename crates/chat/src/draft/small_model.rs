@@ -4,7 +4,7 @@ use super::Draft;
 use super::shelf::{Read, Shelf};
 use crate::gumbel::Noise;
 use crate::sandbox::lock;
-use crate::{Blocks, CacheRoom, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane, last_that};
+use crate::{Blocks, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane, last_that};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{Arc, Mutex};
 
@@ -41,7 +41,7 @@ impl SmallModel {
         let footprint = model.footprint();
         let capacity =
             last_that(0..=u32::MAX, |it| footprint.all_caches(it) <= MOST_CACHE_BYTES).unwrap_or(0);
-        let shelf = Mutex::new(Shelf::new(CacheRoom { capacity, recurrence: model.info().recurrence }));
+        let shelf = Mutex::new(Shelf::new(model.info().cache_room(capacity)));
         let model = Arc::new(model);
         let mut blocks = Blocks::new(model.clone());
         blocks.hold(0..model.info().blocks)?;

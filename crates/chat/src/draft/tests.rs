@@ -95,7 +95,7 @@ fn a_text_beyond_the_model_s_context_is_looked_up() {
 #[test]
 fn kept_turns_give_way_to_live_sessions_and_live_ones_to_nobody() {
     let (mut shelf, tokens) =
-        (Shelf::new(crate::CacheRoom { capacity: 200, recurrence: None }), text(0, 100, 9));
+        (Shelf::new(crate::CacheRoom { capacity: 200, recurrence: None, upkeep: 0 }), text(0, 100, 9));
     assert!(shelf.take(128) && !shelf.take(128));
     shelf.give_back(128, 0, Some(Read { tokens: tokens.clone(), caches: Vec::new(), earliest: 0 }));
     assert!(shelf.take(64) && !shelf.take(192) && shelf.find(0, &tokens).is_some());

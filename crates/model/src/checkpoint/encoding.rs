@@ -1,6 +1,7 @@
 //! How a tensor's bytes lie in its part. They are the very bytes of the checkpoint's files, so that any range of
 //! them can be read from there, and are rearranged for the kernels only when a block is loaded.
 
+use super::lookup::DiskTable;
 use crate::decoder::{Table, Tensor};
 use half::{bf16, f16};
 use rayon::prelude::*;
@@ -21,28 +22,38 @@ pub enum Encoding {
     /// The codes of the whole stack and then its scales, as in gpt-oss's safetensors.
     SplitMxfp4,
     /// For each matrix, 8-bit floats (E4M3) and then a scale, itself a float, for each tile of this many outputs and inputs,
-    /// as in DeepSeek-V3's safetensors. It is loaded as BF16, as DeepSeek's own conversion does.
+    /// as in DeepSeek-V3's safetensors. It is loaded as BF16, as DeepSeek's own conversion does. DeepSeek V4's scales
+    /// are those of `MXFP4`: a power of two in a byte.
     Fp8 { tile: [u16; 2], scales: Format },
     /// For each matrix, 4-bit integers that are 8 too large, and then a 16-bit scale for each group of this many inputs, as
     /// `compressed-tensors` stores Kimi K2.5's experts. It is loaded as Q4_0, which has the same codes.
     Int4 { group: u16, scales: Format },
+    /// No matrix, but integers of 32 bits, or of 64 if it `is_long`. Each is loaded as the float of its value.
+    Integers { is_long: bool },
 }
 
 impl Encoding {
     /// `None` if the tensor cannot be stored so.
     pub fn stored_bytes(self, tensor: &Tensor) -> Option<usize> {
         let (weights, inputs) = (tensor.weights(), tensor.inputs());
-        if !tensor.is_matrix {
-            let Encoding::Rows(format) = self else { return None };
-            return Some(float_bytes(format)? * weights);
+        match self {
+            Encoding::Rows(format) if !tensor.is_matrix => return Some(float_bytes(format)? * weights),
+            Encoding::Rows(_) => {}
+            _ if tensor.is_looked_up() => return None,
+            Encoding::Integers { is_long } if !tensor.is_matrix => {
+                return Some(weights * if is_long { 8 } else { 4 });
+            }
+            _ if !tensor.is_matrix => return None,
+            _ => {}
         }
         let as_rows = self.format().row_bytes(inputs)? * (weights / inputs);
         match self {
             Encoding::Rows(_) | Encoding::SplitMxfp4 => Some(as_rows),
             Encoding::Columns(format) => float_bytes(format).map(|_| as_rows),
+            Encoding::Integers { .. } => None,
             Encoding::Fp8 { tile, .. } if tile.contains(&0) => None,
             Encoding::Fp8 { tile, scales } => {
-                let scale_bytes = tiles(tensor, tile).iter().product::<usize>() * float_bytes(scales)?;
+                let scale_bytes = tiles(tensor, tile).iter().product::<usize>() * scale_bytes_in(scales)?;
                 Some(weights + weights / (outputs(tensor) * inputs) * scale_bytes)
             }
             Encoding::Int4 { group, scales } => {
@@ -55,7 +66,9 @@ impl Encoding {
 
     /// The memory that the tensor takes once it is loaded.
     pub fn loaded_bytes(self, tensor: &Tensor) -> usize {
-        if tensor.is_matrix {
+        if tensor.is_looked_up() {
+            DiskTable::memory(self.stored_bytes(tensor).unwrap_or(0))
+        } else if tensor.is_matrix {
             self.format().packed_bytes(tensor.weights())
         } else {
             tensor.weights() * size_of::<f32>()
@@ -76,7 +89,7 @@ impl Encoding {
     /// A matrix or a stack, as rows.
     pub fn table(self, tensor: &Tensor, stored: Vec<u8>) -> Table {
         let bytes = match self {
-            Encoding::Rows(_) => stored,
+            Encoding::Rows(_) | Encoding::Integers { .. } => stored,
             Encoding::Columns(format) => {
                 transpose(tensor, &stored, float_bytes(format).expect("it was checked"))
             }
@@ -87,8 +100,16 @@ impl Encoding {
         Table { format: self.format(), inputs: tensor.inputs(), bytes }
     }
 
+    /// Whether [`floats`](Self::floats) can read a matrix's rows too.
+    pub fn has_floats(self) -> bool {
+        matches!(self, Encoding::Rows(format) if float_bytes(format).is_some())
+    }
+
     /// A norm's weights, or biases.
     pub fn floats(self, stored: &[u8]) -> Vec<f32> {
+        if let Encoding::Integers { is_long } = self {
+            return integers(stored, is_long).into_iter().map(|integer| integer as f32).collect();
+        }
         let halves = stored.as_chunks().0.iter().copied();
         match self.format() {
             Format::F16 => halves.map(|bytes| f16::from_le_bytes(bytes).to_f32()).collect(),
@@ -104,6 +125,7 @@ impl Encoding {
             Encoding::SplitMxfp4 => Format::MXFP4,
             Encoding::Fp8 { .. } => Format::BF16,
             Encoding::Int4 { .. } => Format::Q4_0,
+            Encoding::Integers { .. } => Format::F32,
         }
     }
 }
@@ -123,6 +145,19 @@ fn float_bytes(format: Format) -> Option<usize> {
         Format::F32 => Some(4),
         Format::F16 | Format::BF16 => Some(2),
         _ => None,
+    }
+}
+
+/// Of one of an FP8 matrix's scales.
+pub fn scale_bytes_in(format: Format) -> Option<usize> {
+    if format == Format::MXFP4 { Some(1) } else { float_bytes(format) }
+}
+
+pub fn integers(stored: &[u8], is_long: bool) -> Vec<i64> {
+    if is_long {
+        stored.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect()
+    } else {
+        stored.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes).into()).collect()
     }
 }
 
@@ -177,8 +212,11 @@ fn pair_halves(neighbours: &[u8], halves: &mut [u8]) {
 
 fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2], scales: Format) -> Vec<u8> {
     let (outputs, inputs, [down, across]) = (outputs(tensor), tensor.inputs(), tiles(tensor, tile));
-    let matrix_bytes = outputs * inputs + down * across * float_bytes(scales).expect("it was checked");
-    let scales_of = |matrix: &[u8]| Encoding::Rows(scales).floats(&matrix[outputs * inputs..]);
+    let matrix_bytes = outputs * inputs + down * across * scale_bytes_in(scales).expect("it was checked");
+    let scales_of = |matrix: &[u8]| match &matrix[outputs * inputs..] {
+        exponents if scales == Format::MXFP4 => exponents.iter().copied().map(e8m0).collect(),
+        floats => Encoding::Rows(scales).floats(floats),
+    };
     let scales = Vec::from_iter(stored.chunks_exact(matrix_bytes).map(scales_of));
     let mut rows = vec![0; tensor.weights() * size_of::<bf16>()];
     rows.par_chunks_exact_mut(inputs * size_of::<bf16>()).enumerate().for_each(|(index, row)| {
@@ -192,6 +230,11 @@ fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2], scales: Format) -> 
         }
     });
     rows
+}
+
+/// An exponent alone, with the bias of an `f32`'s. The last code is a NaN.
+fn e8m0(code: u8) -> f32 {
+    if code == u8::MAX { f32::NAN } else { libm::ldexpf(1.0, i32::from(code) - 127) }
 }
 
 /// Its sign, exponent and mantissa, placed in an `f16`, give the same number divided by 256. The last code is a NaN.

@@ -3,7 +3,7 @@
 use super::files::{File, Folder, check_plain};
 use super::import::{Contents, Stored, Tensors, add_tensors};
 use super::quantisation::Quantisation;
-use super::{hugging_face_text, multimodal};
+use super::{hugging_face_text, multimodal, names};
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
 use crate::text::TextSettings;
@@ -12,6 +12,13 @@ use serde::Deserialize;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+
+/// The tensors that say how Qwen4 hashes n-grams, each with the setting that a GGUF file has in its place.
+const HASH_CONSTANTS: [(&str, &str); 3] = [
+    (".ple_embedding.layer_multipliers", "ple.layer_multipliers"),
+    (".ple_embedding.ngram_heads_vocab_sizes", "ple.head_vocab_sizes"),
+    (".ple_embedding.ngram_heads_offsets", "ple.head_offsets"),
+];
 
 pub fn read(folder: &Folder) -> Result<Contents, String> {
     let whole = json_file(folder, "config.json")?;
@@ -22,7 +29,8 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     let json = inner.as_ref().unwrap_or(&whole);
     let family = Family::named(Dialect::HuggingFace, json["model_type"].as_str().unwrap_or("unnamed"))?;
     let quantisation = Quantisation::read(&json["quantization_config"])?;
-    let reader = Reader::new(Dialect::HuggingFace, json);
+    let mut hash_constants = Vec::new();
+    let mut reader = Reader::new(Dialect::HuggingFace, json);
     let vocabulary = reader.get("vocab_size").ok_or("it lacks the setting `vocab_size`")?;
     let may_tie = reader.get("tie_word_embeddings").unwrap_or(false);
 
@@ -31,14 +39,27 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     if inner.is_some() {
         stored = multimodal::text_tensors(stored)?;
     }
+    if json["model_type"] == "deepseek_v4" {
+        let renamed = std::mem::take(&mut stored)
+            .into_iter()
+            .map(|(name, tensor)| (names::in_usual_place(&name), tensor));
+        add_tensors(&mut stored, renamed)?;
+    }
     // A fine-tune may have trained a head of its own and kept the setting. transformers then uses that head.
-    let tied_head = may_tie && !stored.contains_key("lm_head.weight");
+    let tied_head = may_tie
+        && !names::stored_names(Dialect::HuggingFace, None, "output.weight")
+            .iter()
+            .any(|name| stored.contains_key(name));
     // Older checkpoints carry RoPE's frequencies, which follow from the settings.
     stored.retain(|name, _| !name.ends_with(".inv_freq"));
-    // Qwen3.5's and MiniMax-M3's blocks for speculative decoding.
+    // Blocks for speculative decoding.
     stored.retain(|name, _| !name.strip_prefix("model.").unwrap_or(name).starts_with("mtp."));
     let has_columns = json["model_type"] == "gpt_oss";
-    let tensors = Tensors { dialect: Dialect::HuggingFace, stored, quantisation, has_columns };
+    let mut tensors = Tensors { dialect: Dialect::HuggingFace, stored, quantisation, has_columns };
+    for (ending, key) in HASH_CONSTANTS {
+        hash_constants.extend(tensors.take_integers(ending)?.map(|integers| (key, Value::from(integers))));
+    }
+    hash_constants.iter().for_each(|(key, value)| reader.add(key, value));
     let settings = Settings {
         dialect: Dialect::HuggingFace,
         reader,

@@ -3,14 +3,17 @@
 use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
 use super::manifest::{Listing, Manifest};
-use super::names::{EXPERT, FUSED, block_prefix, stored_names};
+use super::names::{EXPERT, FUSED, SHARD, block_prefix, stored_names};
 use super::quantisation::Quantisation;
 use crate::Part;
-use crate::decoder::{Config, Tensor};
+use crate::decoder::{Config, Projection, TOKENS_EXPERTS, Tensor};
 use crate::family::Dialect;
 use crate::text::TextSettings;
 use relay_kernels::Format;
 use std::{collections::BTreeMap, sync::Arc};
+
+/// What safetensors calls scales that are powers of two.
+const POWERS: &str = "F8_E8M0";
 
 /// A checkpoint in its own files, as either kind of file describes it.
 pub struct Contents {
@@ -73,7 +76,14 @@ impl Contents {
         // Running without a bias or an expert would give wrong text and no error.
         let drafts = (manifest.config.layers.len()..).take(draft_blocks.min(u8::MAX.into()));
         let drafts: Vec<String> = drafts.map(|block| block_prefix(tensors.dialect, block)).collect();
-        match tensors.stored.keys().find(|name| !drafts.iter().any(|prefix| name.starts_with(prefix))) {
+        // Some GGUF files repeat an indexer in the blocks that only follow it.
+        let layers = manifest.config.layers.iter().enumerate();
+        let followers =
+            layers.filter(|(_, layer)| matches!(layer.attention.projection, Projection::Following(..)));
+        let unused =
+            [drafts, followers.map(|(block, _)| block_prefix(tensors.dialect, block) + "indexer.").collect()]
+                .concat();
+        match tensors.stored.keys().find(|name| !unused.iter().any(|prefix| name.starts_with(prefix))) {
             Some(name) => Err(format!("it has a tensor `{name}`, for which its architecture has no use")),
             None => Ok((manifest, parts)),
         }
@@ -87,7 +97,7 @@ impl Tensors {
     }
 
     fn has(&self, name: &str) -> bool {
-        let name = name.replace(EXPERT, "0");
+        let name = name.replace(EXPERT, "0").replace(SHARD, "0");
         ["", "_blocks", "_packed"].iter().any(|ending| self.stored.contains_key(&format!("{name}{ending}")))
     }
 
@@ -99,18 +109,71 @@ impl Tensors {
         let found =
             names.iter().filter(|name| self.has(name)).min_by_key(|name| name.contains("post_attention"));
         let name = found.unwrap_or(&names[0]);
+        if tensor.is_looked_up() {
+            return self.take_table(name, tensor, extents);
+        }
         if !name.contains(EXPERT) {
             self.unfuse(name, tensor);
             return self.take_named(name, tensor, extents);
         }
-        let one = Tensor { shape: tensor.shape[1..].into(), ..tensor.clone() };
+        let (one, first) = (Tensor { shape: tensor.shape[1..].into(), ..tensor.clone() }, extents.len());
         let take = |expert: usize| self.take_named(&name.replace(EXPERT, &expert.to_string()), &one, extents);
         let mut encodings = (0..tensor.shape[0]).map(take).collect::<Result<Vec<_>, _>>()?;
         encodings.dedup();
         match encodings[..] {
             [encoding @ (Encoding::Rows(_) | Encoding::Fp8 { .. } | Encoding::Int4 { .. })] => Ok(encoding),
+            [Encoding::SplitMxfp4] => {
+                let (codes, scales): (Vec<_>, Vec<_>) =
+                    extents.drain(first..).enumerate().partition(|(nth, _)| nth % 2 == 0);
+                extents.extend(codes.into_iter().chain(scales).map(|(_, extent)| extent));
+                Ok(Encoding::SplitMxfp4)
+            }
             _ => Err(format!("its tensors `{name}` are not all stored alike")),
         }
+    }
+
+    /// The same for a table that may lie in several tensors, and may end in rows that only pad it.
+    fn take_table(
+        &mut self,
+        name: &str,
+        table: &Tensor,
+        extents: &mut Vec<Extent>,
+    ) -> Result<Encoding, String> {
+        let (mut rest, mut encodings) = (table.shape[0], Vec::new());
+        for name in (0..).map(|shard: u32| name.replace(SHARD, &shard.to_string())) {
+            let Some(rows) = self.stored.get_mut(&name).and_then(|stored| stored.shape.first_mut()) else {
+                break;
+            };
+            *rows = rest.min(*rows);
+            rest -= *rows;
+            if *rows > 0 {
+                let shard = Tensor { shape: vec![*rows, table.inputs()], ..table.clone() };
+                encodings.push(self.take_named(&name, &shard, extents)?);
+            }
+            self.stored.remove(&name);
+        }
+        encodings.dedup();
+        match encodings[..] {
+            _ if rest > 0 => Err(format!("`{name}` lacks {rest} of its {} rows", table.shape[0])),
+            [encoding @ Encoding::Rows(_)] => Ok(encoding),
+            _ => Err(format!("its tensors `{name}` are not all stored alike, row after row")),
+        }
+    }
+
+    /// Removes a short list of integers whose name ends so, and reads it.
+    pub fn take_integers(&mut self, ending: &str) -> Result<Option<Vec<i64>>, String> {
+        let Some((name, stored)) = self.stored.extract_if(.., |name, _| name.ends_with(ending)).next() else {
+            return Ok(None);
+        };
+        let ("I64", &[count @ ..=4096]) = (stored.kind.as_str(), &stored.shape[..]) else {
+            return Err(format!("`{name}` is no short list of I64"));
+        };
+        let mut bytes = vec![0; count * size_of::<i64>()];
+        stored
+            .file
+            .read_exact_at(&mut bytes, stored.offset)
+            .map_err(|error| format!("`{name}` cannot be read: {error}"))?;
+        Ok(Some(encoding::integers(&bytes, true)))
     }
 
     /// Gives `name` the first rows that are left of a tensor which holds several, one after another.
@@ -157,10 +220,43 @@ impl Tensors {
             let tiles = encoding::tiles(tensor, tile);
             extents.push(self.extent(name, &kind, &shape, weights)?);
             let name = format!("{name}_scale_inv");
-            let is_short = self.stored.get(&name).is_some_and(|scales| scales.kind == "BF16");
-            let (scales, size) = if is_short { (Format::BF16, 2) } else { (Format::F32, 4) };
-            extents.push(self.extent(&name, &format!("{scales:?}"), &tiles, tiles[0] * tiles[1] * size)?);
+            let (kind, scales) = match self.stored.get(&name).map(|scales| scales.kind.as_str()) {
+                Some("BF16") => ("BF16", Format::BF16),
+                Some(POWERS) => (POWERS, Format::MXFP4),
+                _ => ("F32", Format::F32),
+            };
+            let size = encoding::scale_bytes_in(scales).expect("each of those is a scale");
+            extents.push(self.extent(&name, kind, &tiles, tiles[0] * tiles[1] * size)?);
             return Ok(Encoding::Fp8 { tile, scales });
+        }
+        if let ("I8", Some(_), &[outputs, inputs]) = (kind.as_str(), self.quantisation.fp8_tile, &shape[..])
+            && tensor.is_matrix
+        {
+            extents.push(self.extent(name, &kind, &[outputs, inputs / 2], weights / 2)?);
+            let scales = [outputs, inputs / MXFP4_GROUP];
+            extents.push(self.extent(
+                &format!("{name}_scale_inv"),
+                POWERS,
+                &scales,
+                weights / MXFP4_GROUP,
+            )?);
+            return Ok(Encoding::SplitMxfp4);
+        }
+        if matches!(kind.as_str(), "I32" | "I64") && tensor.name.starts_with(TOKENS_EXPERTS) {
+            let encoding = Encoding::Integers { is_long: kind == "I64" };
+            extents.push(self.extent(
+                name,
+                &kind,
+                &shape,
+                encoding.stored_bytes(tensor).expect("it is no matrix"),
+            )?);
+            return Ok(encoding);
+        }
+        // Newer GGUF files have a matrix for each group of heads, with the same bytes.
+        if let Some(stored) = self.stored.get_mut(name).filter(|_| name.contains("attn_output_a."))
+            && let [groups, outputs, inputs] = stored.shape[..]
+        {
+            stored.shape = vec![groups.saturating_mul(outputs), inputs];
         }
         let Some(format) = format_named(&kind) else {
             return Err(format!(

@@ -14,6 +14,7 @@ mod hugging_face;
 mod hugging_face_text;
 mod import;
 mod location;
+mod lookup;
 mod manifest;
 mod merges;
 mod multimodal;
@@ -233,9 +234,7 @@ impl Checkpoint {
         let part = chunk.part;
         let is_source = |it: &&Origin| it.is_remote || self.is_fetched() && it.is_in_place(part);
         let Some(origin) = origin.filter(is_source) else {
-            let own = origin.map(|origin| origin.path.clone());
-            let path = own.or_else(|| self.store.as_ref().map(|store| store.path(part))).unwrap_or_default();
-            return Err(ModelError::Damaged { part, path });
+            return Err(self.damaged(origin, part));
         };
         let problem = match origin.read(chunk, bytes) {
             Ok(()) if self.matches(chunk, bytes) => return Ok(()),
@@ -243,6 +242,27 @@ impl Checkpoint {
             Err(error) => format!("cannot read {part}: {error}"),
         };
         Err(ModelError::Unusable { path: origin.path.clone(), problem })
+    }
+
+    fn damaged(&self, origin: Option<&Origin>, part: Part) -> ModelError {
+        let own = origin.map(|origin| origin.path.clone());
+        let path = own.or_else(|| self.store.as_ref().map(|store| store.path(part))).unwrap_or_default();
+        ModelError::Damaged { part, path }
+    }
+
+    /// Fills `bytes` from `offset` in a part on disk, and says whether it found any that pass the caller's own check.
+    fn read_unchecked(
+        &self,
+        part: Part,
+        offset: u64,
+        bytes: &mut [u8],
+        is_right: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        let files = self.origin.get().filter(|_| !self.is_on_the_web());
+        files.is_some_and(|files| files.read_at(part, offset, bytes).is_ok() && is_right(bytes))
+            || self
+                .store_or_copies()
+                .is_some_and(|store| store.read_at(part, offset, bytes).is_ok() && is_right(bytes))
     }
 
     fn matches(&self, chunk: Chunk, bytes: &[u8]) -> bool {

@@ -12,7 +12,7 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 10] = [
+const WRAPPERS: [Wrapper; 13] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
     Wrapper { model_type: "gemma4", text_type: "gemma4_text" },
@@ -23,6 +23,9 @@ const WRAPPERS: [Wrapper; 10] = [
     Wrapper { model_type: "qwen3_vl_moe", text_type: "qwen3_vl_moe_text" },
     Wrapper { model_type: "qwen3_5", text_type: "qwen3_5_text" },
     Wrapper { model_type: "qwen3_5_moe", text_type: "qwen3_5_moe_text" },
+    Wrapper { model_type: "qwen4", text_type: "qwen4_text" },
+    Wrapper { model_type: "qwen4_exp", text_type: "qwen4_exp_text" },
+    Wrapper { model_type: "qwen4_moe", text_type: "qwen4_moe_text" },
 ];
 
 /// A wrapper's own fields. A `*` stands for any beginning or ending.

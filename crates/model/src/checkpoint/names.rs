@@ -1,9 +1,13 @@
 //! What each kind of file calls a tensor. Our own names are GGUF's, without the block's number.
 
+use crate::decoder::Tensor;
 use crate::family::Dialect;
 
 /// Stands for an expert's number, in the name of a stack that is stored as one tensor for each expert.
 pub const EXPERT: &str = "{expert}";
+
+/// Likewise for a table that is cut into several tensors.
+pub const SHARD: &str = "{shard}";
 
 /// Each of our stems with the stems that Hugging Face checkpoints use for it. A stem is followed by `.weight` or
 /// `.bias`, so one that has no such ending there is listed by its whole name.
@@ -89,27 +93,116 @@ const HUGGING_FACE: &[(&str, &[&str])] = &[
     ),
 ];
 
+/// The same for Qwen4's own parts.
+#[rustfmt::skip]
+const QWEN_4: &[(&str, &[&str])] = &[
+    ("indexer.q_norm", &["self_attn.indexer.q_layernorm"]),
+    ("indexer.k_norm", &["self_attn.indexer.k_layernorm"]),
+    ("hc_attn_norm", &["attn_hyper_connection.hc_norm"]),
+    ("hc_attn_down", &["attn_hyper_connection.input_mix_weight_down"]),
+    ("hc_attn_up", &["attn_hyper_connection.input_mix_weight_up"]),
+    ("hc_attn_inject", &["attn_hyper_connection.block_inject_weight"]),
+    ("hc_ffn_norm", &["mlp_hyper_connection.hc_norm"]),
+    ("hc_ffn_down", &["mlp_hyper_connection.input_mix_weight_down"]),
+    ("hc_ffn_up", &["mlp_hyper_connection.input_mix_weight_up"]),
+    ("hc_ffn_inject", &["mlp_hyper_connection.block_inject_weight"]),
+    ("output_hc_norm", &["model.hyper_connection_mixer.hc_norm"]),
+    ("output_hc_down", &["model.hyper_connection_mixer.input_mix_weight_down"]),
+    ("output_hc_up", &["model.hyper_connection_mixer.input_mix_weight_up"]),
+    ("ple_key", &["ple.key_proj"]),
+    ("ple_value", &["ple.value_proj"]),
+    ("ple_conv1d", &["ple.conv1d"]),
+    ("ple_key_norm", &["ple.norm_key"]),
+    ("ple_query_norm", &["ple.norm_query"]),
+    ("ple_conv_norm", &["ple.norm_conv"]),
+    ("per_layer_token_embd", &["ple.ple_embedding.ngram_embedding.shard_{shard}", "ple.ple_embedding.ngram_embedding"]),
+];
+
+/// The same for the names that DeepSeek gives V4's tensors, once they are [in the usual place](in_usual_place).
+#[rustfmt::skip]
+const DEEPSEEK_V4: &[(&str, &[&str])] = &[
+    ("token_embd", &["model.embed"]),
+    ("output", &["model.head"]),
+    ("attn_norm", &["attn_norm"]),
+    ("ffn_norm", &["ffn_norm"]),
+    ("attn_q_a", &["attn.wq_a"]),
+    ("attn_q_a_norm", &["attn.q_norm"]),
+    ("attn_q_b", &["attn.wq_b"]),
+    ("attn_kv", &["attn.wkv"]),
+    ("attn_kv_a_norm", &["attn.kv_norm", "attn.norm"]),
+    ("attn_sinks.weight", &["attn.attn_sink"]),
+    ("attn_output_a", &["attn.wo_a"]),
+    ("attn_output", &["attn.wo_b"]),
+    ("attn_compressor_kv", &["attn.compressor.wkv"]),
+    ("attn_compressor_gate", &["attn.compressor.wgate"]),
+    ("attn_compressor_norm", &["attn.compressor.norm"]),
+    ("attn_compressor_ape.weight", &["attn.compressor.ape"]),
+    ("indexer.attn_q_b", &["attn.indexer.wq_b"]),
+    ("indexer.proj", &["attn.indexer.weights_proj"]),
+    ("indexer_compressor_kv", &["attn.indexer.compressor.wkv"]),
+    ("indexer_compressor_gate", &["attn.indexer.compressor.wgate"]),
+    ("indexer_compressor_norm", &["attn.indexer.compressor.norm"]),
+    ("indexer_compressor_ape.weight", &["attn.indexer.compressor.ape"]),
+    ("hc_attn_fn.weight", &["hc_attn_fn"]),
+    ("hc_attn_base.weight", &["hc_attn_base"]),
+    ("hc_attn_scale.weight", &["hc_attn_scale"]),
+    ("hc_ffn_fn.weight", &["hc_ffn_fn"]),
+    ("hc_ffn_base.weight", &["hc_ffn_base"]),
+    ("hc_ffn_scale.weight", &["hc_ffn_scale"]),
+    ("output_hc_fn.weight", &["model.hc_head_fn", "model.hc_head.hc_fn"]),
+    ("output_hc_base.weight", &["model.hc_head_base", "model.hc_head.hc_base"]),
+    ("output_hc_scale.weight", &["model.hc_head_scale", "model.hc_head.hc_scale"]),
+    ("ffn_gate_inp", &["ffn.gate"]),
+    ("exp_probs_b.bias", &["ffn.gate.bias"]),
+    ("ffn_gate_tid2eid.weight", &["ffn.gate.tid2eid"]),
+    ("ffn_gate_exps", &["ffn.experts.{expert}.w1"]),
+    ("ffn_up_exps", &["ffn.experts.{expert}.w3"]),
+    ("ffn_down_exps", &["ffn.experts.{expert}.w2"]),
+    ("ffn_gate_shexp", &["ffn.shared_experts.w1"]),
+    ("ffn_up_shexp", &["ffn.shared_experts.w3"]),
+    ("ffn_down_shexp", &["ffn.shared_experts.w2"]),
+];
+
+/// One of DeepSeek V4's tensors, with the beginning and the ending for scales that other folders have.
+pub fn in_usual_place(name: &str) -> String {
+    let name = name
+        .strip_suffix(".scale")
+        .map_or_else(|| name.to_owned(), |stem| format!("{stem}.weight_scale_inv"));
+    if name.starts_with("model.") || name.starts_with("lm_head.") { name } else { format!("model.{name}") }
+}
+
 /// The stems for which some GGUF files have another.
 const GGUF: &[(&str, &[&str])] = &[
     ("ffn_norm", &["ffn_norm", "post_attention_norm"]),
     ("ssm_a.weight", &["ssm_a"]),
+    ("attn_output", &["attn_output", "attn_output_b"]),
+    ("ple_key_norm", &["ple_norm_key"]),
+    ("ple_query_norm", &["ple_norm_query"]),
+    ("ple_conv_norm", &["ple_norm_conv"]),
     ("ffn_gate_inp_scale.weight", &["ffn_gate_inp.scale"]),
     ("ffn_down_exps_scale.weight", &["ffn_down_exps.scale"]),
 ];
 
 /// The stored tensors that may hold the rows of several of ours, in the order in which a config lists those.
-pub const FUSED: [(&str, &[&str]); 4] = [
+pub const FUSED: [(&str, &[&str]); 7] = [
     ("attn_qkv.", &["attn_q.", "attn_k.", "attn_v."]),
     ("attn_qkv_gate.", &["attn_qkv.", "attn_gate."]),
     ("ssm_beta_alpha.", &["ssm_beta.", "ssm_alpha."]),
     (".gate_up_proj.", &[".gate_proj.", ".up_proj."]),
+    (".indexer.index_qk_proj.", &[".indexer.q_proj.", ".indexer.k_proj."]),
+    ("hc_attn_down_inject.", &["hc_attn_down.", "hc_attn_inject."]),
+    ("hc_ffn_down_inject.", &["hc_ffn_down.", "hc_ffn_inject."]),
 ];
 
 /// The names under which a file may hold our tensor `name`, of a block or of the ends. There is at least one.
 pub fn stored_names(dialect: Dialect, block: Option<usize>, name: &str) -> Vec<String> {
-    let prefix = block.map(|block| block_prefix(dialect, block)).unwrap_or_default();
+    // Files have these beside the blocks, and we in the block that uses them.
+    let is_beside =
+        name.starts_with("output_hc_") || dialect == Dialect::Gguf && name.starts_with(Tensor::LOOKED_UP);
+    let prefix = block.filter(|_| !is_beside).map(|block| block_prefix(dialect, block)).unwrap_or_default();
+    let tables: &[_] = if dialect == Dialect::Gguf { &[GGUF] } else { &[HUGGING_FACE, QWEN_4, DEEPSEEK_V4] };
     let mut names = Vec::new();
-    for (ours, theirs) in if dialect == Dialect::Gguf { GGUF } else { HUGGING_FACE } {
+    for (ours, theirs) in tables.iter().copied().flatten() {
         if let Some(ending @ ("" | ".weight" | ".bias")) = name.strip_prefix(ours) {
             names.extend(theirs.iter().map(|stem| format!("{prefix}{stem}{ending}")));
         }

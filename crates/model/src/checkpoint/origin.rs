@@ -33,6 +33,10 @@ impl Origin {
 
     /// The caller must check the chunk's hash.
     pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
-        files::gather(&self.extents[chunk.part.place()], Upload::Any, chunk.offset(), bytes)
+        self.read_at(chunk.part, chunk.offset(), bytes)
+    }
+
+    pub fn read_at(&self, part: Part, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        files::gather(&self.extents[part.place()], Upload::Any, offset, bytes)
     }
 }

@@ -67,7 +67,7 @@ impl PreTokenizer {
                 let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
                 PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&pattern]) }
             }
-            "deepseek-v3" => {
+            "deepseek-v3" | "joyai-llm" => {
                 let words =
                     r"[!-/:-@\[-`{-~][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*";
                 splitting(&[

@@ -44,7 +44,11 @@ impl Store {
     }
 
     pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
-        File::open(self.path(chunk.part))?.read_exact_at(chunk.offset(), bytes)
+        self.read_at(chunk.part, chunk.offset(), bytes)
+    }
+
+    pub fn read_at(&self, part: Part, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        File::open(self.path(part))?.read_exact_at(offset, bytes)
     }
 
     /// It reserves the chunk's part too.

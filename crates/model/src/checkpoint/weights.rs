@@ -2,17 +2,20 @@
 //! takes little more memory than the result.
 
 use super::encoding::Encoding;
+use super::lookup::DiskTable;
 use super::{CHUNK_BYTES, Checkpoint, Chunk, Part};
 use crate::ModelError;
-use crate::decoder::{Source, Table, Tensor};
+use crate::decoder::{Lookup, Source, Table, Tensor};
 use rayon::prelude::*;
 use relay_kernels::{Arena, Linear, Rows};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 pub struct PartWeights<'a> {
     checkpoint: &'a Checkpoint,
+    /// The same, for weights that go on reading it after they are loaded.
+    kept: Option<&'a Arc<Checkpoint>>,
     part: Part,
     /// Whether zeros stand in for the weights.
     is_blank: bool,
@@ -34,9 +37,22 @@ impl<'a> PartWeights<'a> {
         part: Part,
         build: impl FnOnce(&Self) -> T,
     ) -> Result<T, ModelError> {
-        let weights = PartWeights { is_blank: false, ..PartWeights::blank(checkpoint, part) };
-        let built = build(&weights);
-        weights.failure.into_inner().map_or(Ok(built), Err)
+        PartWeights::blank(checkpoint, part).build(build)
+    }
+
+    /// The same for a part that may have a [`Lookup`].
+    pub fn load_to_keep<T>(
+        checkpoint: &'a Arc<Checkpoint>,
+        part: Part,
+        build: impl FnOnce(&Self) -> T,
+    ) -> Result<T, ModelError> {
+        PartWeights { kept: Some(checkpoint), ..PartWeights::blank(checkpoint, part) }.build(build)
+    }
+
+    fn build<T>(mut self, build: impl FnOnce(&Self) -> T) -> Result<T, ModelError> {
+        self.is_blank = false;
+        let built = build(&self);
+        self.failure.into_inner().map_or(Ok(built), Err)
     }
 
     /// Zeros in the shape of a part.
@@ -51,6 +67,7 @@ impl<'a> PartWeights<'a> {
         let arena = Arena::new(checkpoint.manifest.memory(part) as usize);
         Self {
             checkpoint,
+            kept: None,
             part,
             is_blank: true,
             tensors,
@@ -147,6 +164,19 @@ impl Source for PartWeights<'_> {
         Linear::read_in(&self.arena, format, shape, |it| {
             self.read(place.start + it.start..place.start + it.end)
         })
+    }
+
+    fn lookup(&self) -> Box<dyn Lookup> {
+        let (tensor, encoding, place) =
+            self.find(Tensor::LOOKED_UP, ".weight").expect("the config lists the table");
+        let mut table = DiskTable::blank(self.part, tensor, encoding, &place);
+        if !self.is_blank
+            && self.failure.get().is_none()
+            && let Err(error) = table.open(self.kept.expect("it is loaded to be kept"), place.end)
+        {
+            let _ = self.failure.set(error);
+        }
+        Box::new(table)
     }
 
     fn vector(&self, stem: &str) -> Vec<f32> {

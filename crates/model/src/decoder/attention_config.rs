@@ -1,8 +1,13 @@
 //! The kind and the sizes of a block's attention.
 
 use super::geometry::Geometry;
-use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor, Variation};
-use crate::CacheCost;
+use super::indexer::keys_only;
+use super::summary_indexer::Queries;
+use super::{
+    CompressedConfig, GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, SummaryConfig,
+    Tensor, Variation,
+};
+use crate::{CacheCost, PAGE_POSITIONS};
 use relay_kernels::{KvShape, Precision};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +38,21 @@ pub enum Projection {
     Recurrent(RecurrentConfig),
     /// Grouped, with one thing changed.
     Varied(GroupedConfig, Variation),
+    /// As `Sparse`, to the so many positions that the block before it attended to.
+    Following(LatentConfig, usize),
+    /// As `Recurrent`, and its output's gates pass a sigmoid and not a SiLU.
+    SigmoidRecurrent(RecurrentConfig),
+    Compressed(CompressedConfig),
+}
+
+impl Projection {
+    pub fn recurrent(self) -> Option<RecurrentConfig> {
+        if let Projection::Recurrent(it) | Projection::SigmoidRecurrent(it) = self { Some(it) } else { None }
+    }
+
+    pub fn has_gates_in_queries(self) -> bool {
+        matches!(self, Projection::Gated(_) | Projection::Varied(_, Variation::GatedWithIndexer(_)))
+    }
 }
 
 impl AttentionConfig {
@@ -42,8 +62,9 @@ impl AttentionConfig {
             Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.head_width
             }
-            Projection::Recurrent(recurrent) => recurrent.key_width,
-            Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+            Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => recurrent.key_width,
+            Projection::Compressed(compressed) => compressed.head_width,
+            Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 latent.plain_width.saturating_add(latent.rotary_width)
             }
         };
@@ -52,21 +73,32 @@ impl AttentionConfig {
     }
 
     pub fn has_indexer(&self) -> bool {
-        matches!(self.projection, Projection::Sparse(..) | Projection::Varied(_, Variation::Indexer(_)))
+        use {Projection::*, Variation::*};
+        matches!(self.projection, Sparse(..) | Following(..) | Varied(_, Indexer(_) | GatedWithIndexer(_)))
     }
 
     pub fn check(&self, rope: &Rope) -> Result<(), String> {
         /// Keeps scores finite, as the kernel needs them. Real scales are below 1.
         const MOST_SCALE: f32 = 65_536.0;
         let turned = match self.projection {
-            Projection::Gated(GroupedConfig { biased: true, .. }) => {
+            Projection::Gated(grouped) | Projection::Varied(grouped, _)
+                if grouped.biased && self.projection.has_gates_in_queries() =>
+            {
                 return Err("its gated attention has biases".into());
             }
             Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.check(self.heads).map(|()| grouped.head_width)?
             }
-            Projection::Recurrent(recurrent) => return recurrent.check(self.heads),
-            Projection::Latent(latent) | Projection::Sparse(latent, _) => {
+            Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
+                return recurrent.check(self.heads);
+            }
+            Projection::Compressed(_) if self.window.is_none() => {
+                return Err("its attention lacks a window".into());
+            }
+            Projection::Compressed(compressed) => {
+                compressed.check(self.heads, rope).map(|()| rope.width())?
+            }
+            Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 latent.check(self.heads).map(|()| latent.rotary_width)?
             }
         };
@@ -75,6 +107,7 @@ impl AttentionConfig {
             Projection::Varied(grouped, Variation::Indexer(indexer)) => {
                 indexer.check(grouped.kv_heads, rope)?
             }
+            Projection::Varied(_, Variation::GatedWithIndexer(indexer)) => indexer.check(rope)?,
             _ => {}
         }
         if self.has_indexer() && self.window.is_some() {
@@ -97,13 +130,21 @@ impl AttentionConfig {
             Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.tensors(self.heads, width, self.projection)
             }
-            Projection::Recurrent(recurrent) => return recurrent.tensors(self.heads, width),
-            Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.tensors(self.heads, width),
+            Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
+                return recurrent.tensors(self.heads, width);
+            }
+            Projection::Compressed(compressed) => compressed.tensors(self.heads, width),
+            Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
+                latent.tensors(self.heads, width)
+            }
         };
         tensors.extend(match self.projection {
             Projection::Sparse(latent, indexer) => indexer.tensors(&latent, width),
             Projection::Varied(grouped, Variation::Indexer(indexer)) => {
                 indexer.tensors(grouped.kv_heads, width)
+            }
+            Projection::Varied(_, Variation::GatedWithIndexer(indexer)) => {
+                indexer.tensors(Queries::Normed, width)
             }
             _ => Vec::new(),
         });
@@ -114,10 +155,40 @@ impl AttentionConfig {
 
     /// The memory that a session's cache takes.
     pub fn cache_cost(&self, width: usize, precision: Precision) -> CacheCost {
-        match self.projection {
-            Projection::Recurrent(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
-            _ => CacheCost::Position(self.kv_shapes(precision).map(|it| it.position_bytes() as u64).sum()),
+        match self.projection.recurrent() {
+            Some(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
+            None => CacheCost::Position(self.cache_bytes(precision)[0] as u64),
         }
+    }
+
+    /// What a session's summaries take whatever its length, in positions of this block's cache. So does the rest of its last page.
+    pub fn upkeep(&self, precision: Precision) -> u32 {
+        if self.summaries(precision).is_empty() {
+            return 0;
+        }
+        let [each, once] = self.cache_bytes(precision);
+        u32::try_from(once.div_ceil(each)).unwrap_or(u32::MAX).saturating_add(PAGE_POSITIONS)
+    }
+
+    /// For each position, and once.
+    fn cache_bytes(&self, precision: Precision) -> [usize; 2] {
+        let of_heads = [self.kv_shapes(precision).map(KvShape::position_bytes).sum(), 0];
+        let of_summaries =
+            self.summaries(precision).into_iter().map(|(config, shape)| config.cache_bytes(shape));
+        of_summaries.fold(of_heads, |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
+    }
+
+    /// Those that it attends to, and then those of its indexer, as far as it has either.
+    pub(super) fn summaries(&self, precision: Precision) -> Vec<(SummaryConfig, KvShape)> {
+        let (own, indexer) = match self.projection {
+            Projection::Compressed(compressed) => (compressed.summaries, compressed.indexer),
+            Projection::Varied(_, Variation::GatedWithIndexer(indexer)) => (None, Some(indexer)),
+            _ => (None, None),
+        };
+        let own = own.map(|summaries| (summaries, self.geometry().kv_shape(precision)));
+        own.into_iter()
+            .chain(indexer.map(|it| (it.summaries, keys_only(it.summaries.width, precision))))
+            .collect()
     }
 
     /// Of each key-value head, and then of the indexer's keys.
@@ -137,8 +208,13 @@ impl AttentionConfig {
             Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 self.heads * grouped.head_width
             }
-            Projection::Recurrent(recurrent) => self.heads * recurrent.value_width,
-            Projection::Latent(latent) | Projection::Sparse(latent, _) => self.heads * latent.value_width,
+            Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
+                self.heads * recurrent.value_width
+            }
+            Projection::Compressed(compressed) => compressed.output_groups * compressed.output_rank,
+            Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
+                self.heads * latent.value_width
+            }
         }
     }
 
@@ -147,8 +223,13 @@ impl AttentionConfig {
             Projection::Grouped(grouped) | Projection::Gated(grouped) | Projection::Varied(grouped, _) => {
                 grouped.geometry(self.heads)
             }
-            Projection::Recurrent(_) => unreachable!("a recurrent part is no attention"),
-            Projection::Latent(latent) | Projection::Sparse(latent, _) => latent.geometry(self.heads),
+            Projection::Recurrent(_) | Projection::SigmoidRecurrent(_) => {
+                unreachable!("a recurrent part is no attention")
+            }
+            Projection::Compressed(compressed) => compressed.geometry(self.heads),
+            Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
+                latent.geometry(self.heads)
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::affine::Affine;
 use super::feed_forward::FeedForward;
-use super::{Activation, RouterConfig, Source, Tensor, add, check_sizes, first, sigmoid};
+use super::{Activation, RouterConfig, Scoring, Source, Tensor, add, check_sizes, first, sigmoid};
 use relay_kernels::{Kernels, LARGE_TASK, share_out};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,8 @@ pub enum GateUp {
 
 /// Ends the stems of the shared network's tensors.
 const SHARED: &str = "_shexp";
+/// `[vocabulary][chosen]`: each token's experts, if they go by the token.
+pub const TOKENS_EXPERTS: &str = "ffn_gate_tid2eid";
 const SHARED_GATE: &str = "ffn_gate_inp_shexp";
 
 impl ExpertsConfig {
@@ -100,6 +102,7 @@ pub struct Experts {
     width: usize,
     router: Affine,
     corrections: Vec<f32>,
+    tokens_experts: Option<Vec<f32>>,
     /// Empty if all are 1.
     gains: Vec<f32>,
     experts: Vec<FeedForward>,
@@ -126,6 +129,8 @@ impl Experts {
             width,
             router: Affine::load(source, &["ffn_gate_inp"], width),
             corrections: source.bias("exp_probs_b"),
+            tokens_experts: (router.scoring == Scoring::RootOfSoftplusByToken)
+                .then(|| source.vector(TOKENS_EXPERTS)),
             gains: Vec::new(),
             experts: (0..router.experts).map(expert).collect(),
             shared_gate: matches!(shared, Shared::Gated(_))
@@ -141,7 +146,8 @@ impl Experts {
         Experts { gains, ..self }
     }
 
-    /// From `[rows][width]` to the same shape, at the start of `product`. The router sees `routed`, of that shape too.
+    /// From `[rows][width]` to the same shape, at the start of `product`. The router sees `routed`, of that shape too,
+    /// and the rows' `tokens` if it goes by those.
     ///
     /// A row's output is the sum of its experts' weighted outputs in the order of their indices, and then of the
     /// shared network's. Threads only compute the terms, so the order owes nothing to them or to the batch.
@@ -150,10 +156,11 @@ impl Experts {
         kernels: Kernels,
         rows: &[f32],
         routed: &[f32],
+        tokens: &[usize],
         product: &'a mut Vec<f32>,
     ) -> &'a mut [f32] {
         let row = |index: usize| index * self.width..(index + 1) * self.width;
-        let mut terms = self.assign(kernels, routed, product);
+        let mut terms = self.assign(kernels, routed, tokens, product);
         share_out(&mut terms, LARGE_TASK, |_, terms| {
             for Term { network, visitors, outputs } in terms {
                 let inputs = Vec::from_iter(visitors.iter().map(|&(index, _)| &rows[row(index)])).concat();
@@ -173,12 +180,24 @@ impl Experts {
     }
 
     /// Each network that has work.
-    fn assign(&self, kernels: Kernels, rows: &[f32], buffer: &mut Vec<f32>) -> Vec<Term<'_>> {
+    fn assign(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        tokens: &[usize],
+        buffer: &mut Vec<f32>,
+    ) -> Vec<Term<'_>> {
         let term = |network, visitors| Term { network, visitors, outputs: Vec::new() };
         let mut work: Vec<_> = self.experts.iter().map(|expert| term(expert, Vec::new())).collect();
         let logits = self.router.apply(kernels, rows, buffer).chunks_exact(self.experts.len());
         for (index, logits) in logits.enumerate() {
-            for (expert, weight) in self.config.route(logits, &self.corrections) {
+            let routes = match &self.tokens_experts {
+                Some(table) => self
+                    .config
+                    .route_to(logits, &table[tokens[index] * self.config.chosen..][..self.config.chosen]),
+                None => self.config.route(logits, &self.corrections),
+            };
+            for (expert, weight) in routes {
                 work[expert]
                     .visitors
                     .push((index, self.gains.get(expert).map_or(weight, |gain| weight * gain)));

@@ -2,7 +2,9 @@
 
 use super::affine::{Affine, Norm};
 use super::geometry::Geometry;
-use super::{PooledIndexerConfig, Projection, Source, Tensor, check_sizes, first, sigmoid};
+use super::{
+    PooledIndexerConfig, Projection, Source, SummaryIndexerConfig, Tensor, check_sizes, first, sigmoid,
+};
 use relay_kernels::{Kernels, ReadAhead, share_out};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,8 @@ pub enum Variation {
     Gate,
     /// A row attends only to the positions that this chooses.
     Indexer(PooledIndexerConfig),
+    /// As [`Projection::Gated`], and a row attends only to the pools that this chooses.
+    GatedWithIndexer(SummaryIndexerConfig),
 }
 
 impl GroupedConfig {
@@ -58,7 +62,7 @@ impl GroupedConfig {
     }
 
     pub fn tensors(&self, heads: usize, width: usize, projection: Projection) -> Vec<Tensor> {
-        let query_heads = if matches!(projection, Projection::Gated(_)) { 2 * heads } else { heads };
+        let query_heads = if projection.has_gates_in_queries() { 2 * heads } else { heads };
         let matrices = matrices(projection)
             .iter()
             .zip([query_heads, self.kv_heads, self.kv_heads])
@@ -108,7 +112,7 @@ impl Grouped {
         projection: Projection,
         source: &dyn Source,
     ) -> Grouped {
-        let (query_key_value, gate) = if matches!(projection, Projection::Gated(_)) {
+        let (query_key_value, gate) = if projection.has_gates_in_queries() {
             let [both, keys, values] = ["attn_q", "attn_k", "attn_v"].map(|stem| source.table(stem));
             let rows = 0..2 * heads * config.head_width;
             let [queries, gates] =

@@ -70,9 +70,11 @@ pub struct Indexer {
 }
 
 /// What the indexer makes of one row.
+#[derive(Clone, Default)]
 pub struct Index {
     /// `[heads][head width]`
     pub queries: Vec<f32>,
+    /// Empty if the indexer has none for each position.
     pub key: Vec<f32>,
     /// For each head, if the heads' scores are summed.
     pub weights: Vec<f32>,

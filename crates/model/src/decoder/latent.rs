@@ -183,14 +183,17 @@ impl Latent {
 
     /// From `[rows][heads][latent]`, as attention gives it, to `[rows][heads][value]`.
     pub fn values(&self, kernels: Kernels, attended: &[f32]) -> Vec<f32> {
-        let LatentConfig { latent_width, value_width, .. } = self.config;
-        let latents: Vec<&[f32]> = attended.chunks_exact(latent_width).collect();
-        let values = by_heads(kernels, &self.expand, &latents);
-        let rows = 0..latents.len() / values.len();
-        let pieces =
-            rows.flat_map(|row| values.iter().map(move |head| &head[row * value_width..][..value_width]));
-        pieces.collect::<Vec<_>>().concat()
+        each_by_its_own(kernels, &self.expand, attended, self.config.latent_width)
     }
+}
+
+/// Multiplies each of `inputs[rows][matrices][width]` by its matrix, giving `[rows][matrices][outputs]`.
+pub fn each_by_its_own(kernels: Kernels, matrices: &[Linear], inputs: &[f32], width: usize) -> Vec<f32> {
+    let (inputs, outputs) = (Vec::from_iter(inputs.chunks_exact(width)), matrices[0].outputs());
+    let products = by_heads(kernels, matrices, &inputs);
+    let rows = 0..inputs.len() / matrices.len();
+    Vec::from_iter(rows.flat_map(|row| products.iter().map(move |it| &it[row * outputs..][..outputs])))
+        .concat()
 }
 
 /// Multiplies each of `inputs[rows][heads]` by its head's matrix, giving `[heads][rows][outputs]`.

@@ -2,13 +2,15 @@
 
 use super::affine::{Affine, Norm};
 use super::delta_log::{DeltaLog, DeltaShape, DeltaStep};
-use super::{AttentionConfig, Config, RecurrentConfig, Source, finite_or_nan, first, sigmoid};
+use super::trail::{Cuts, Trail};
+use super::{
+    AttentionConfig, Config, Projection, RecurrentConfig, Source, finite_or_nan, first, sigmoid, sigmoids,
+    softplus,
+};
+use crate::Lane;
 use crate::finite::are_within;
-use crate::{Lane, PAGE_POSITIONS, ROLLBACK_POSITIONS, Recurrence};
 use relay_kernels::{Kernels, LARGE_TASK, Precision, share_out};
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 #[derive(Debug)]
 pub struct Recurrent {
@@ -27,17 +29,17 @@ pub struct Recurrent {
     /// They scale a query to the attention's scale, and a key to a length of 1.
     unit_norms: [Norm; 2],
     output_norm: Norm,
+    /// Otherwise the gates pass a SiLU.
+    has_sigmoid_gates: bool,
     output: Affine,
 }
 
 /// A session's state in a recurrent part.
 #[derive(Clone, Debug)]
 pub struct RecurrentCache {
-    positions: usize,
     precision: Precision,
-    /// The rounded inputs just before each position to which it can be cut back. The convolution needs them, and they are
-    /// narrower than its channels.
-    inputs: BTreeMap<usize, Arc<[f32]>>,
+    /// The rounded inputs. The convolution needs them, and they are narrower than its channels.
+    inputs: Trail,
     /// `[taps - 1][channels]`: the latest positions' channels, which follow from `inputs`. Empty after a cut.
     recent: Vec<f32>,
     /// For each key head.
@@ -46,25 +48,14 @@ pub struct RecurrentCache {
 
 impl RecurrentCache {
     pub fn positions(&self) -> usize {
-        self.positions
+        self.inputs.positions()
     }
 
     /// `positions` is fewer than it holds, and one that [`Cache::truncate`](crate::Cache::truncate) allows.
     pub fn truncate(&mut self, positions: usize) {
-        self.positions = positions;
-        self.inputs.split_off(&positions);
+        self.inputs.truncate(positions);
         self.recent.clear();
         self.logs.iter_mut().for_each(|log| log.truncate(positions));
-    }
-
-    /// Forgets all inputs but so many `before` each position to which it can still be cut back.
-    fn forget_inputs(&mut self, before: usize) {
-        let settled = (self.positions as u32).saturating_sub(ROLLBACK_POSITIONS);
-        self.inputs.retain(|&position, _| {
-            let (page, last_user) =
-                ((position as u32 + 1).next_multiple_of(PAGE_POSITIONS), (position + before) as u32);
-            last_user >= settled || last_user >= page && Recurrence::cut(page, settled) == page
-        });
     }
 }
 
@@ -108,15 +99,15 @@ impl Recurrent {
             step_biases: source.bias("ssm_dt"),
             unit_norms: [attention.scale, 1.0].map(unit_norm),
             output_norm: Norm::load(source, "ssm_norm", model.norm_epsilon),
+            has_sigmoid_gates: matches!(attention.projection, Projection::SigmoidRecurrent(_)),
             output: Affine::load(source, &["ssm_out"], heads * config.value_width),
         }
     }
 
     pub fn new_cache(&self, precision: Precision) -> RecurrentCache {
         RecurrentCache {
-            positions: 0,
             precision,
-            inputs: BTreeMap::new(),
+            inputs: Trail::default(),
             recent: Vec::new(),
             logs: vec![DeltaLog::new(self.config.delta_shape(self.heads), precision); self.config.key_heads],
         }
@@ -186,12 +177,12 @@ impl Recurrent {
             let start = cache.positions().saturating_sub(if cache.recent.is_empty() { before } else { 0 });
             for row in rows[run.start * width..run.end * width].chunks_exact(width) {
                 let rounded = row.iter().map(|&float| cache.precision.as_cached(float)).collect();
-                cache.inputs.insert(cache.positions, rounded);
-                cache.positions += 1;
+                cache.inputs.push(rounded);
             }
-            (start..cache.positions).for_each(|position| inputs.extend_from_slice(&cache.inputs[&position]));
-            counts.push(cache.positions - start);
-            cache.forget_inputs(before);
+            (start..cache.positions())
+                .for_each(|position| inputs.extend_from_slice(cache.inputs.row(position)));
+            counts.push(cache.positions() - start);
+            cache.inputs.forget(before, Cuts::Recurrent);
         }
         let mut all = Vec::new();
         let mut rest = &*self.channels.apply(kernels, &inputs, &mut all);
@@ -239,7 +230,13 @@ impl Recurrent {
             let read = task.log.step(kernels, step);
             let gates = heads.iter().flat_map(|head| &gates[head * value_width..][..value_width]);
             let pairs = Vec::from_iter(gates.chain(self.output_norm.apply(kernels, &read, normed)).copied());
-            task.outputs.extend(swiglu(kernels, &pairs));
+            if self.has_sigmoid_gates {
+                let (gates, values) = pairs.split_at(read.len());
+                task.outputs
+                    .extend(sigmoids(kernels, gates).iter().zip(values).map(|(gate, value)| gate * value));
+            } else {
+                task.outputs.extend(swiglu(kernels, &pairs));
+            }
         }
     }
 
@@ -275,10 +272,4 @@ fn swiglu(kernels: Kernels, pairs: &[f32]) -> Vec<f32> {
     let mut outputs = vec![0.0; pairs.len() / 2];
     kernels.swiglu(outputs.len(), pairs, &mut outputs);
     outputs
-}
-
-fn softplus(x: f32) -> f32 {
-    /// From here on it is `x` to the last bit, and its exponential would soon overflow.
-    const LINEAR_FROM: f32 = 20.0;
-    if x > LINEAR_FROM { x } else { libm::log1pf(libm::expf(finite_or_nan(x))) }
 }

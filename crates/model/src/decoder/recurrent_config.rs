@@ -1,9 +1,9 @@
 //! The sizes of a recurrent part, and its tensors.
 
 use super::delta_log::DeltaShape;
+use super::trail::{Cuts, Trail};
 use super::{Tensor, check_sizes};
-use crate::recurrence::FOLDED_POSITIONS;
-use crate::{PAGE_POSITIONS, ROLLBACK_POSITIONS, Recurrence};
+use crate::Recurrence;
 use relay_kernels::Precision;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl RecurrentConfig {
             Tensor::matrix("attn_gate", &[values, width]),
             Tensor::matrix("ssm_beta", &[heads, width]),
             Tensor::matrix("ssm_alpha", &[heads, width]),
-            Tensor { is_matrix: false, ..Tensor::matrix("ssm_conv1d", &[channels, self.taps]) },
+            Tensor::array("ssm_conv1d", &[channels, self.taps]),
             Tensor::vector("ssm_a", heads),
             Tensor::bias("ssm_dt", &[heads]),
             Tensor::vector("ssm_norm", self.value_width),
@@ -56,9 +56,7 @@ impl RecurrentConfig {
     /// The memory that a session's cache takes.
     pub fn recurrence(&self, heads: usize, width: usize, precision: Precision) -> Recurrence {
         let (shape, before, float) = (self.delta_shape(heads), self.taps - 1, size_of::<f32>());
-        // Inputs stay for drafts, and before each page of the live log.
-        let inputs =
-            ROLLBACK_POSITIONS as usize + before * (1 + (FOLDED_POSITIONS / PAGE_POSITIONS) as usize);
+        let inputs = Trail::most_recent(before, Cuts::Recurrent);
         Recurrence {
             page: (self.key_heads * shape.page_bytes(precision)) as u64,
             fold_entries: shape.fold_entries() as u32,

@@ -5,6 +5,7 @@
 
 use super::check_sizes;
 use crate::finite::are_within;
+use crate::row::integer_below;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub struct RouterConfig {
 pub enum Scoring {
     Softmax,
     Sigmoid,
+    RootOfSoftplus,
+    /// The same for the weights, but a table names the experts for each token.
+    RootOfSoftplusByToken,
 }
 
 impl RouterConfig {
@@ -77,12 +81,21 @@ impl RouterConfig {
         let group_merits: Vec<f32> = merits.chunks_exact(group_size).map(group_merit).collect();
         let groups = best(&group_merits, 0..self.groups, self.chosen_groups);
         let eligible = groups.into_iter().flat_map(|group| group * group_size..(group + 1) * group_size);
-        let chosen = best(&merits, eligible, self.chosen);
+        let is_sound = are_within(logits, f32::MAX) && are_within(corrections, f32::MAX);
+        self.weigh(&scores, best(&merits, eligible, self.chosen), is_sound)
+    }
 
+    /// The same for a row whose token's experts are `named`. If one of those does not exist, every weight is NaN.
+    pub fn route_to(&self, logits: &[f32], named: &[f32]) -> Vec<(usize, f32)> {
+        let named: Option<Vec<_>> = named.iter().map(|&expert| integer_below(expert, self.experts)).collect();
+        let is_sound = are_within(logits, f32::MAX) && named.is_some();
+        self.weigh(&self.scoring.scores(logits), named.unwrap_or(vec![0]), is_sound)
+    }
+
+    fn weigh(&self, scores: &[f32], chosen: Vec<usize>, is_sound: bool) -> Vec<(usize, f32)> {
         let sum = chosen.iter().map(|&expert| scores[expert]).sum::<f32>();
         // Sigmoids can all be zero.
         let divisor = if self.normalised { sum.max(f32::MIN_POSITIVE) } else { 1.0 };
-        let is_sound = are_within(logits, f32::MAX) && are_within(corrections, f32::MAX);
         let scale = if is_sound { self.scale } else { f32::NAN };
         chosen.into_iter().map(|expert| (expert, scores[expert] / divisor * scale)).collect()
     }
@@ -92,6 +105,9 @@ impl Scoring {
     fn scores(self, logits: &[f32]) -> Vec<f32> {
         match self {
             Scoring::Sigmoid => logits.iter().copied().map(super::sigmoid).collect(),
+            Scoring::RootOfSoftplus | Scoring::RootOfSoftplusByToken => {
+                logits.iter().map(|&logit| super::softplus(logit).sqrt()).collect()
+            }
             Scoring::Softmax => {
                 let peak = logits.iter().copied().fold(f32::NEG_INFINITY, f32::max);
                 let powers: Vec<f32> = logits.iter().map(|logit| libm::expf(logit - peak)).collect();

@@ -60,7 +60,7 @@ impl SideBySide {
             after_dense.apply(kernels, self.dense.apply(kernels, normed, inner, product), of_dense);
         let inputs = before_experts.apply(kernels, residual, inputs);
         let routed = self.router_norm.apply(kernels, residual, routed);
-        after_experts.apply(kernels, self.experts.apply(kernels, inputs, routed, of_experts), product);
+        after_experts.apply(kernels, self.experts.apply(kernels, inputs, routed, &[], of_experts), product);
         add(product, of_dense);
         &product[..residual.len()]
     }

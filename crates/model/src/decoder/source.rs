@@ -1,6 +1,8 @@
 //! How the parts of a model name their weights, and get them.
 
+use crate::ModelError;
 use relay_kernels::{Format, Linear, Rows};
+use std::fmt::Debug;
 
 /// One array of weights.
 #[derive(Clone, Debug)]
@@ -14,12 +16,24 @@ pub struct Tensor {
 }
 
 impl Tensor {
+    /// The stem of the one tensor that stays on disk, and is read through a [`Lookup`].
+    pub const LOOKED_UP: &str = "per_layer_token_embd";
+
     pub fn matrix(stem: &str, shape: &[usize]) -> Tensor {
         Tensor { name: format!("{stem}.weight"), shape: shape.into(), is_matrix: true }
     }
 
     pub fn vector(stem: &str, length: usize) -> Tensor {
-        Tensor { is_matrix: false, ..Tensor::matrix(stem, &[length]) }
+        Tensor::array(stem, &[length])
+    }
+
+    /// Floats of any shape, which are read as one vector.
+    pub fn array(stem: &str, shape: &[usize]) -> Tensor {
+        Tensor { is_matrix: false, ..Tensor::matrix(stem, shape) }
+    }
+
+    pub fn is_looked_up(&self) -> bool {
+        self.name.strip_suffix(".weight") == Some(Tensor::LOOKED_UP)
     }
 
     pub fn bias(stem: &str, shape: &[usize]) -> Tensor {
@@ -68,6 +82,15 @@ impl Table {
     }
 }
 
+/// A table that is too large for memory, of which a position needs a few rows.
+pub trait Lookup: Debug + Send + Sync {
+    /// These rows, one after another. One that cannot be read is NaN.
+    fn rows(&self, indices: &[usize]) -> Vec<f32>;
+
+    /// Fails once a row could not be read.
+    fn check(&self) -> Result<(), ModelError>;
+}
+
 /// The weights of one block, or of an end of the model. Only tensors that the [`Config`](super::Config) lists
 /// may be asked for, each by its stem: the name without `.weight` or `.bias`.
 pub trait Source: Sync {
@@ -83,6 +106,11 @@ pub trait Source: Sync {
 
     /// One linear layer, whose outputs are those of each set of rows in turn.
     fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear;
+
+    /// Of the tensor that [is looked up](Tensor::is_looked_up).
+    fn lookup(&self) -> Box<dyn Lookup> {
+        unreachable!("only a checkpoint has such a table")
+    }
 
     /// The embedding or the head, which may be far larger than a block.
     fn large_linear(&self, stem: &str) -> Linear {

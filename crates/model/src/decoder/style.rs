@@ -3,7 +3,7 @@
 //! A config's bytes are part of its checkpoint's identity. So these enums begin with the two cases that `false` and `true` are
 //! stored as, and grow only at their ends.
 
-use super::{Activation, Rope};
+use super::{Activation, Rope, StreamsConfig};
 use serde::{Deserialize, Serialize};
 
 /// The default is Llama's.
@@ -28,6 +28,8 @@ pub enum Ends {
     ScaledAndCapped(LogitCap),
     /// Embeddings pass a norm without weights.
     NormedAndCapped(LogitCap),
+    /// The head has no norm.
+    Unnormed,
 }
 
 /// Each logit becomes `limit * tanh(gain * logit / limit)`.
@@ -38,7 +40,7 @@ pub struct LogitCap {
 }
 
 /// How the outputs of attention and of the network join the residual stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Updates {
     #[default]
     Plain,
@@ -48,6 +50,8 @@ pub enum Updates {
     NormedAndScaled,
     /// As `Normed`, but these norms have an epsilon of their own.
     NormedWith(f32),
+    /// There are several streams.
+    Streams(Box<StreamsConfig>),
 }
 
 /// Which norms' weights are stored less 1.

@@ -11,16 +11,21 @@ use crate::decoder::{
 pub const DEEPSEEK_V3: Family = Family {
     hugging_face: &["deepseek_v3", "kimi_k2"],
     gguf: &["deepseek2"],
-    configure: |settings| configure(settings, None),
+    configure: |settings| configure(settings, None, &[]),
 };
 
 pub const DEEPSEEK_V3_2: Family = Family {
     hugging_face: &["deepseek_v32"],
     gguf: &["deepseek32"],
-    configure: |settings| configure(settings, Some(indexer(settings, Pairing::Halves)?)),
+    configure: |settings| configure(settings, Some(indexer(settings, Pairing::Halves)?), &[]),
 };
 
-pub fn configure(settings: &Settings<'_>, indexer: Option<IndexerConfig>) -> Result<Config, String> {
+/// The `followers` are true for each block that has no indexer of its own, and takes the picks of the block before it.
+pub fn configure(
+    settings: &Settings<'_>,
+    indexer: Option<IndexerConfig>,
+    followers: &[bool],
+) -> Result<Config, String> {
     let latent = latent(settings)?;
     let projection =
         indexer.map_or(Projection::Latent(latent), |indexer| Projection::Sparse(latent, indexer));
@@ -45,7 +50,12 @@ pub fn configure(settings: &Settings<'_>, indexer: Option<IndexerConfig>) -> Res
     })?;
     let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks, groups)?);
     settings.config(rope, |index| LayerConfig {
-        attention,
+        attention: match indexer.filter(|_| followers.get(index) == Some(&true)) {
+            Some(indexer) => {
+                AttentionConfig { projection: Projection::Following(latent, indexer.chosen), ..attention }
+            }
+            None => attention,
+        },
         feed_forward: if index < dense_blocks { dense } else { experts },
     })
 }

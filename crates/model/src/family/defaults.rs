@@ -13,6 +13,14 @@ pub fn of(model_type: &str) -> Value {
         "qwen3_5_text" | "qwen3_5_moe_text" => {
             json!({"rms_norm_eps": 1e-6, "rope.partial_rotary_factor": 0.25})
         }
+        "qwen4_text" | "qwen4_exp_text" | "qwen4_moe_text" => json!({
+            "rms_norm_eps": 1e-6, "hc_count": 4, "hc_lowrank": 320, "ngram_size": 3, "heads_per_ngram": 8, "ple_conv_kernel_size": 4,
+            "indexer_budget": 2048, "indexer_compress_ratio": 4,
+        }),
+        "deepseek_v4" => json!({
+            "rms_norm_eps": 1e-6, "sliding_window": 128, "index_topk": 512, "routed_scaling_factor": 1.5, "swiglu_limit": 10,
+            "compress_rope_theta": 160_000, "hc_mult": 4, "hc_sinkhorn_iters": 20, "hc_eps": 1e-6,
+        }),
         "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
         "minimax_m3" | "minimax_m3_vl_text" => json!({
             "rms_norm_eps": 1e-6, "rope.rope_theta": 5e6, "rope.partial_rotary_factor": 1, "routed_scaling_factor": 2,

@@ -1,8 +1,9 @@
 //! GLM-4.5, its Air and GLM-4.6: grouped-query attention with RoPE on half of each head, and DeepSeek-V3's experts.
-//! GLM-5 and 5.1 are DeepSeek-V3.2 in other sizes.
+//! GLM-5 and 5.1 are DeepSeek-V3.2 in other sizes. In 5.2 and 5.3 most blocks follow an earlier block's indexer.
 
 use super::{Dialect, Family, Settings, deepseek};
 use crate::decoder::{Config, FeedForwardConfig, GroupedConfig, HeadNorms, LayerConfig, Pairing};
+use serde_json::Value;
 
 pub const GLM_4_MOE: Family = Family { hugging_face: &["glm4_moe"], gguf: &["glm4moe"], configure };
 
@@ -10,26 +11,48 @@ pub const GLM_5: Family = Family {
     hugging_face: &["glm_moe_dsa"],
     gguf: &["glm-dsa"],
     configure: |settings| {
-        check_own_indexers(settings).map_err(|problem| {
-            problem + ": blocks that share an indexer, as in GLM-5.2, cannot be held by different peers"
-        })?;
-        deepseek::configure(settings, Some(deepseek::indexer(settings, Pairing::Neighbours)?))
+        // It is about blocks for speculative decoding.
+        settings.optional::<bool>("index_share_for_mtp_iteration");
+        deepseek::configure(
+            settings,
+            Some(deepseek::indexer(settings, Pairing::Neighbours)?),
+            &followers(settings)?,
+        )
     },
 };
 
-/// All that passes from one block to the next is a row, and no choice of positions.
-fn check_own_indexers(settings: &Settings<'_>) -> Result<(), String> {
+/// Whether each block lacks an indexer of its own.
+fn followers(settings: &Settings<'_>) -> Result<Vec<bool>, String> {
     /// A GGUF file that does not list its indexers is taken for GLM-5.2's from this context on, as llama.cpp takes it.
     const CONTEXT_OF_5_2: usize = 1 << 20;
-    if settings.dialect == Dialect::HuggingFace {
-        settings.expect_each("indexer_types", |_| "full".to_owned())?;
-        return settings.expect("index_topk_freq", 1);
-    }
-    let is_listed = settings.optional::<Vec<bool>>("indexer_types").is_some();
-    if !is_listed && settings.count("max_position_embeddings")? >= CONTEXT_OF_5_2 {
-        return Err(settings.reader.unsupported("max_position_embeddings"));
-    }
-    settings.expect_each("indexer_types", |_| true)
+    let blocks = settings.blocks()?;
+    // The `first` few blocks have one, and then the last of each `period`.
+    let periodic = |first: usize, period: usize| {
+        Vec::from_iter((1..=blocks).map(|count| !count.saturating_sub(first).is_multiple_of(period.max(1))))
+    };
+    let listed = |name: &str| {
+        let kinds = match settings.optional(name)? {
+            Value::String(letters) => letters.chars().map(|letter| letter.to_string().into()).collect(),
+            Value::Null => return None,
+            kinds => kinds.as_array().cloned().unwrap_or_default(),
+        };
+        let follows = |kind: &Value| match kind.to_string().trim_matches('"') {
+            "full" | "F" | "true" | "1" => Some(false),
+            "shared" | "S" | "false" | "0" => Some(true),
+            _ => None,
+        };
+        let followers =
+            kinds.iter().map(follows).collect::<Option<Vec<_>>>().filter(|listed| listed.len() >= blocks);
+        Some(followers.ok_or_else(|| settings.reader.unsupported(name)))
+    };
+    let usual = match settings.dialect {
+        Dialect::Gguf if settings.count("max_position_embeddings")? >= CONTEXT_OF_5_2 => periodic(3, 4),
+        _ => periodic(
+            settings.optional("index_skip_topk_offset").unwrap_or(2),
+            settings.optional("index_topk_freq").unwrap_or(1),
+        ),
+    };
+    listed("indexer_types").or(listed("index_topk_pattern")).unwrap_or(Ok(usual))
 }
 
 fn configure(settings: &Settings<'_>) -> Result<Config, String> {

@@ -13,22 +13,35 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     settings.expect("attn_output_gate", true)?;
     settings.expect("output_gate_type", "swish".to_owned())?;
     let grouped = qwen::with_norms(settings)?;
-    let (full, recurrent) =
-        (AttentionConfig::new(settings.heads()?, Projection::Gated(grouped)), recurrent(settings)?);
-    let feed_forward = feed_forward(settings)?;
-    let listed = settings.recurrent_blocks();
-    let period = settings.optional("full_attention_interval").unwrap_or(4);
-    let config = settings.config(settings.partial_rope(grouped.head_width, Pairing::Halves)?, |index| {
-        let is_recurrent = listed.get(index).copied().unwrap_or(!(index + 1).is_multiple_of(period));
-        LayerConfig { attention: if is_recurrent { recurrent } else { full }, feed_forward }
-    })?;
+    let layers = layers(settings, Projection::Gated(grouped), Projection::Recurrent)?;
+    let config = settings
+        .config(settings.partial_rope(grouped.head_width, Pairing::Halves)?, |index| layers[index])?;
     Ok(Config {
         style: Style { norms_lack_one: settings.lacking_one(NormsLackOne::All), ..Style::default() },
         ..config
     })
 }
 
-fn recurrent(settings: &Settings<'_>) -> Result<AttentionConfig, String> {
+/// Each block, with the `full` attention or with a recurrent part of this `kind`.
+pub fn layers(
+    settings: &Settings<'_>,
+    full: Projection,
+    kind: fn(RecurrentConfig) -> Projection,
+) -> Result<Vec<LayerConfig>, String> {
+    let (full, recurrent) = (AttentionConfig::new(settings.heads()?, full), recurrent(settings, kind)?);
+    let (feed_forward, listed) = (feed_forward(settings)?, settings.recurrent_blocks());
+    let period = settings.optional("full_attention_interval").unwrap_or(4);
+    let layer = |index: usize| {
+        let is_recurrent = listed.get(index).copied().unwrap_or(!(index + 1).is_multiple_of(period));
+        LayerConfig { attention: if is_recurrent { recurrent } else { full }, feed_forward }
+    };
+    Ok((0..settings.blocks()?).map(layer).collect())
+}
+
+fn recurrent(
+    settings: &Settings<'_>,
+    kind: fn(RecurrentConfig) -> Projection,
+) -> Result<AttentionConfig, String> {
     let (heads, is_converted) =
         (settings.count("linear_num_value_heads")?, settings.dialect == Dialect::Gguf);
     let config = RecurrentConfig {
@@ -41,7 +54,7 @@ fn recurrent(settings: &Settings<'_>) -> Result<AttentionConfig, String> {
         taps: settings.count("linear_conv_kernel_dim")?,
         is_converted,
     };
-    Ok(AttentionConfig::new(heads, Projection::Recurrent(config)))
+    Ok(AttentionConfig::new(heads, kind(config)))
 }
 
 fn feed_forward(settings: &Settings<'_>) -> Result<FeedForwardConfig, String> {

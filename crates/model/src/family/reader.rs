@@ -34,6 +34,22 @@ const GGUF_NAMES: &[(&str, &str)] = &[
     ("index_block_size", "attention.indexer.block_size"),
     ("index_local_blocks", "attention.indexer.local_blocks"),
     ("indexer_types", "attention.indexer.types"),
+    ("indexer_n_heads", "attention.indexer.head_count"),
+    ("indexer_head_dim", "attention.indexer.key_length"),
+    ("indexer_budget", "attention.indexer.top_k"),
+    ("compress_ratios", "attention.compress_ratios"),
+    ("compress_rope_theta", "attention.compress_rope_freq_base"),
+    ("o_groups", "attention.output_group_count"),
+    ("o_lora_rank", "attention.output_lora_rank"),
+    ("num_hash_layers", "hash_layer_count"),
+    ("hc_count", "hyper_connection.count"),
+    ("hc_mult", "hyper_connection.count"),
+    ("hc_lowrank", "hyper_connection.low_rank"),
+    ("hc_sinkhorn_iters", "hyper_connection.sinkhorn_iterations"),
+    ("hc_eps", "hyper_connection.epsilon"),
+    ("ngram_size", "ple.ngram_size"),
+    ("heads_per_ngram", "ple.heads_per_ngram"),
+    ("ple_conv_kernel_size", "ple.conv_kernel"),
     ("linear_num_key_heads", "ssm.group_count"),
     ("linear_num_value_heads", "ssm.time_step_rank"),
     ("linear_key_head_dim", "ssm.state_size"),
@@ -111,6 +127,11 @@ impl<'a> Reader<'a> {
             read: RefCell::default(),
             problem: OnceCell::new(),
         }
+    }
+
+    /// Adds a setting that the checkpoint has elsewhere.
+    pub fn add(&mut self, key: &str, value: &'a Value) {
+        self.values.insert(key.into(), value);
     }
 
     /// `None` if the setting is null, or absent and without a default. A value of another type, or two that differ, is

@@ -52,9 +52,13 @@ impl Settings<'_> {
     }
 
     fn rope_over(&self, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
-        check_width(width)?;
         self.expect("qk_rope_head_dim", width)?;
-        let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
+        self.rope_at(self.optional("rope.rope_theta").unwrap_or(10_000.0), width, pairing, ramp)
+    }
+
+    /// RoPE with the base `theta`, stretched as the settings say.
+    pub fn rope_at(&self, theta: f32, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
+        check_width(width)?;
         let mut rope = Rope::plain(theta, width, pairing);
         let kind: Option<String> = self.optional("rope.rope_type");
         let divisors = match kind.as_deref() {

@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 54);
+    assert_eq!(cases.len(), 62);
     cases
 }
 
@@ -151,7 +151,11 @@ fn a_clone_of_any_family_s_cache_goes_on_from_any_page() {
             let mut whole = block.new_cache();
             let outputs = pass(&block, &mut whole, &inputs);
             let is_recurrent = matches!(model.footprint().caches[index], CacheCost::Recurrent(_));
-            let can_reach = |cut| !is_recurrent || Recurrence::cut(cut, whole.positions()) == cut;
+            // Keys and values alone can be cut anywhere.
+            let can_reach = |cut: u32| match is_recurrent {
+                true => Recurrence::cut(cut, whole.positions()) == cut,
+                false => model.info().upkeep == 0 || cut.is_multiple_of(PAGE_POSITIONS),
+            };
             for cut in (0..whole.positions()).step_by(PAGE_POSITIONS as usize).filter(|&cut| can_reach(cut)) {
                 let mut clone = whole.clone();
                 for start in [cut, cut / 2].into_iter().filter(|&start| can_reach(start)) {
@@ -201,6 +205,9 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "gemma4-moe/folder",
         "muse-glimmer/folder",
         "minimax-m3/folder",
+        "qwen4-moe/folder",
+        "deepseek-v4-fp4/folder",
+        "glm-5.2/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

@@ -10,6 +10,7 @@ mod multimodal;
 mod not_finite;
 mod recurrent;
 mod refusals;
+mod rows;
 mod text;
 mod tiny;
 

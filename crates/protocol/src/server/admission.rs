@@ -235,7 +235,7 @@ mod tests {
 
     use super::*;
 
-    const ROOM: CacheRoom = CacheRoom { capacity: 1000, recurrence: None };
+    const ROOM: CacheRoom = CacheRoom { capacity: 1000, recurrence: None, upkeep: 0 };
     use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
 
     const ALL: Span = Span::new(0, 2);

@@ -407,7 +407,7 @@ mod tests {
     }
 
     fn holding(entries: &[(Span, u32, Standing)]) -> KvStore<usize> {
-        let mut store = KvStore::new(2, CacheRoom { capacity: 1000, recurrence: None });
+        let mut store = KvStore::new(2, CacheRoom { capacity: 1000, recurrence: None, upkeep: 0 });
         for (key, &(span, positions, standing)) in entries.iter().enumerate() {
             store.insert(key, span, standing);
             store.resize(key, positions, 0);
@@ -444,8 +444,8 @@ mod tests {
         for (capacity, length) in
             [10, 70, 1000, 5000].into_iter().flat_map(|it| (1..=it).map(move |n| (it, n)))
         {
-            let fit =
-                capacity / KvStore::<u8>::new(1, CacheRoom { capacity, recurrence: None }).charge(length);
+            let fit = capacity
+                / KvStore::<u8>::new(1, CacheRoom { capacity, recurrence: None, upkeep: 0 }).charge(length);
             let allocated = u64::from(fit * length.next_multiple_of(PAGE_POSITIONS));
             assert!(fit >= 1 && allocated <= allocated_positions(capacity), "{length} in {capacity}");
         }

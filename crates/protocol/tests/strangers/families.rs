@@ -110,7 +110,11 @@ fn begin(swarm: &mut Swarm, model: &Arc<Model>, prompt_tokens: u32, verify: Veri
 
 #[test]
 fn a_session_with_drafts_outlives_the_loss_of_a_hop_and_is_followed_up() {
-    for name in ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text", "qwen3.5"] {
+    let with_longer_rows = ["qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"];
+    for name in ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text", "qwen3.5"]
+        .iter()
+        .chain(&with_longer_rows)
+    {
         let model = open(&Path::new(FIXTURES).join(name).join("folder"));
         for verify in [Verify::Off, Verify::Always] {
             println!("{name}, {verify:?}");

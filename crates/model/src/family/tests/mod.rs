@@ -228,17 +228,24 @@ fn only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name() {
 }
 
 #[test]
-fn a_gguf_file_of_glm_5_must_give_each_block_its_own_indexer() {
+fn a_gguf_file_of_glm_5_says_which_blocks_have_an_indexer_or_its_context_does() {
     let keys = json!({
         "attention.kv_lora_rank": 32, "attention.q_lora_rank": 32, "attention.key_length_mla": 40, "attention.value_length_mla": 16,
         "rope.dimension_count": 8, "leading_dense_block_count": 1, "expert_feed_forward_length": 32, "expert_count": 4,
         "expert_used_count": 2, "expert_group_count": 1, "expert_gating_func": 2,
         "attention.indexer.head_count": 4, "attention.indexer.key_length": 16, "attention.indexer.top_k": 8,
     });
-    let with = |more| gguf("glm-dsa", &[keys.clone(), more]);
-    with(json!({"context_length": 1 << 20, "attention.indexer.types": [true, true]})).unwrap();
-    assert_names(with(json!({"attention.indexer.types": [true, false]})), "indexer.types");
-    assert_names(with(json!({"context_length": 1 << 20})), "context_length");
+    let picks = |more| {
+        let config = gguf("glm-dsa", &[keys.clone(), json!({"block_count": 8}), more])?;
+        Ok::<_, String>(Vec::from_iter(config.boundaries().map(|boundary| boundary.picks)))
+    };
+    assert_eq!(picks(json!({})).unwrap(), [0; 9]);
+    assert_eq!(picks(json!({"context_length": 1 << 20})).unwrap(), [0, 0, 0, 8, 8, 8, 0, 8, 0]);
+    let listed =
+        |types: Vec<bool>| picks(json!({"context_length": 1 << 20, "attention.indexer.types": types}));
+    assert_eq!(listed([true, false].repeat(4)).unwrap(), [0, 8, 0, 8, 0, 8, 0, 8, 0]);
+    assert!(listed(vec![true; 7]).unwrap_err().contains("indexer.types"));
+    assert!(listed(vec![false; 8]).unwrap_err().contains("block 0 shares an indexer"));
 }
 
 #[test]

@@ -77,7 +77,7 @@ fn deepseek_v3_2() {
 }
 
 #[test]
-fn glm_5_but_not_5_2_whose_blocks_share_indexers() {
+fn glm_5_and_5_2_whose_blocks_share_indexers() {
     let own = json!({
         "model_type": "glm_moe_dsa", "num_hidden_layers": 78, "hidden_size": 6144, "max_position_embeddings": 202_752,
         "num_attention_heads": 64, "q_lora_rank": 2048, "qk_nope_head_dim": 192, "v_head_dim": 256, "index_n_heads": 32,
@@ -87,12 +87,78 @@ fn glm_5_but_not_5_2_whose_blocks_share_indexers() {
     assert_eq!(billions(&published(&[sparse(), own.clone()]).unwrap()), 742);
     for (key, value) in [
         ("indexer_types", json!(["full", "full", "full", "shared"])),
-        ("index_topk_freq", json!(4)),
+        ("indexer_types", json!(vec!["half"; 78])),
         ("index_topk_pattern", json!("FFFS")),
         ("indexer_rope_interleave", json!(false)),
     ] {
         assert_names(published(&[sparse(), own.clone(), json!({key: value})]), key);
     }
+    let periodic =
+        json!({"index_topk_freq": 4, "index_skip_topk_offset": 3, "index_share_for_mtp_iteration": true});
+    let config = published(&[sparse(), own.clone(), periodic.clone()]).unwrap();
+    assert_eq!(lengths(&config)[..8], [6144, 6144, 6144, 8192, 8192, 8192, 6144, 8192]);
+    let types =
+        Vec::from_iter((0..78).map(|block| if block < 3 || block % 4 == 2 { "full" } else { "shared" }));
+    assert_eq!(published(&[sparse(), own, periodic, json!({"indexer_types": types})]), Ok(config));
+}
+
+/// Of the rows that each block takes, and of those that the last gives.
+fn lengths(config: &Config) -> Vec<usize> {
+    config.boundaries().map(|boundary| boundary.shape().len()).collect()
+}
+
+#[test]
+fn deepseek_v4_flash() {
+    let ratios = [&[0, 0][..], &[4, 128].repeat(20), &[4, 0]].concat();
+    let own = json!({
+        "model_type": "deepseek_v4", "num_hidden_layers": 43, "hidden_size": 4096, "max_position_embeddings": 1_048_576,
+        "num_attention_heads": 64, "num_key_value_heads": 1, "head_dim": 512, "qk_rope_head_dim": 64, "q_lora_rank": 1024,
+        "o_groups": 8, "o_lora_rank": 1024, "sliding_window": 128, "compress_ratios": ratios, "attention_bias": false,
+        "index_n_heads": 64, "index_head_dim": 128, "index_topk": 512, "hc_mult": 4, "hc_eps": 1e-6, "hc_sinkhorn_iters": 20,
+        "rope_theta": 10_000, "compress_rope_theta": 160_000, "num_nextn_predict_layers": 1, "expert_dtype": "fp4",
+        "rope_scaling": {"type": "yarn", "factor": 16, "original_max_position_embeddings": 65_536, "beta_fast": 32, "beta_slow": 1},
+        "n_routed_experts": 256, "n_shared_experts": 1, "num_experts_per_tok": 6, "moe_intermediate_size": 2048, "num_hash_layers": 3,
+        "norm_topk_prob": true, "routed_scaling_factor": 1.5, "scoring_func": "sqrtsoftplus", "topk_method": "noaux_tc", "swiglu_limit": 10.0,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    assert_eq!((billions(&config), config.rope.gain), (283, 1.0));
+    assert_eq!(lengths(&config), [&[4097, 16_385, 16_385][..], &[16_384; 40], &[4096]].concat());
+    for (key, value) in [
+        ("compress_ratios", json!(vec![2; 43])),
+        ("compress_ratios", json!([0, 4])),
+        ("scoring_func", json!("sigmoid")),
+        ("norm_topk_prob", json!(false)),
+        ("swiglu_limit", json!(0)),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+}
+
+#[test]
+fn qwen3_8_flash_next() {
+    let own = json!({
+        "model_type": "qwen4_exp_text", "num_hidden_layers": 48, "hidden_size": 2560, "max_position_embeddings": 262_144,
+        "num_attention_heads": 24, "num_key_value_heads": 2, "head_dim": 256, "output_gate_type": "sigmoid", "eos_token_id": 248_044,
+        "rope_parameters": {"rope_type": "default", "rope_theta": 1e7, "partial_rotary_factor": 0.25}, "mtp_num_hidden_layers": 1,
+        "linear_num_key_heads": 16, "linear_num_value_heads": 48, "linear_key_head_dim": 128, "linear_value_head_dim": 128,
+        "linear_conv_kernel_dim": 4, "hc_count": 4, "hc_lowrank": 320, "indexer_n_heads": 4, "indexer_kv_heads": 1,
+        "indexer_head_dim": 128, "indexer_budget": 2048, "indexer_compress_ratio": 4, "num_experts": 512, "num_experts_per_tok": 10,
+        "moe_intermediate_size": 640, "shared_expert_intermediate_size": 640, "ple_layer_ids": [2], "ple_embed_dim": 2560,
+        "ple_conv_kernel_size": 4, "ngram_size": 3, "heads_per_ngram": 8, "split_ngram_parts": 128,
+        // These two stand for tensors.
+        "ple.layer_multipliers": [3, 5, 7], "ple.head_vocab_sizes": vec![20_000_003; 16],
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    assert_eq!(billions(&config), 175);
+    assert_eq!(lengths(&config), [&[2561, 10_241][..], &[10_240; 46], &[2560]].concat());
+    for (key, value) in [
+        ("ple_layer_ids", json!([2, 3])),
+        ("output_gate_type", json!("tanh")),
+        ("indexer_kv_heads", json!(2)),
+    ] {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+    assert!(published(&[own, json!({"ple_layer_ids": [4]})]).unwrap_err().contains("no recurrent one"));
 }
 
 #[test]
