@@ -102,9 +102,9 @@ Read these first, in this order.
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [router-ties](router-ties.md) | models with experts differ from transformers only at near ties in the router |
-| [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; why GLM-5.2 is refused |
+| [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; how blocks can share an indexer |
 | [recurrent-state](recurrent-state.md) | Qwen3.5's live state is a log, and a state is kept for every 1,024 positions; how a peer charges for both |
-| [row-sizes](row-sizes.md) | a design, not built: boundaries of any size, rows with integers, and all that assumes one width |
+| [row-sizes](row-sizes.md) | each boundary has a shape of its own: several streams, token ids and an indexer's picks |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |

@@ -142,6 +142,31 @@ None of the three writes a call as a name and then JSON or flat tags, so each wo
 
 `CHAT_TEMPLATES=FOLDER pytest tests/test_markup.py` runs published templates through all four APIs.
 
+## Qwen4, DeepSeek V4 and GLM-5.2
+
+Their blocks pass on [more than one row of the model's width](row-sizes.md). The figures are again the worse of the widths 32 and 256.
+
+| checkpoint | from a folder | from GGUF | needed |
+| --- | --- | --- | --- |
+| Qwen4, dense, in pools of 3, up to position 520 | 1.4e-3 | | gated residual streams, an indexer over the means of pools |
+| Qwen4 with experts, likewise, in pools of 4 | 3.1e-3 | 2.7e-3 | a table of n-grams |
+| DeepSeek V4 as transformers saves it, in pools of 3 and 10 | 1.1e-2 | | streams that mix, weighted summaries of pools, experts by the token |
+| DeepSeek V4 as published, in FP8 and FP4, in pools of 4 and 128, up to position 520 | 4.3e-3 | 4.6e-3 | scales that are powers of two |
+| GLM-5.2 | 2.9e-3 | 2.9e-3 | picks in the row |
+
+The published `config.json` of DeepSeek V4 Flash and Pro and of GLM-5.2 and 5.3, and transformers' defaults for Qwen4, were also shrunk to six blocks in F32. Their logits were within 2.3e-6.
+The GGUF files are again our own, and llama.cpp has run none of them. Like transformers, we do not round DeepSeek's keys to FP8.
+
+- **A running state leaves a trail.** A cache must return to the start of any page, and to any of its last few positions. A pool that is under way and a convolution both need
+  what came just before, so one structure keeps only the rows before such places.
+- **A summary's softmax runs from position to position.** A pool of 128 is then three numbers for each of its own, where its positions would be 256.
+- **Summaries are charged an upkeep for each session.** Spread over a session of one page, their first page and their trails come to 330 kB a position in DeepSeek V4. Charging every position that
+  would have repeated [the mistake made with Qwen3.5](recurrent-state.md).
+- **Qwen4's table stays on disk.** It has 11.5 GB or more, and a position reads 16 rows of it. Hashing a chunk for each would take 16 ms, by arithmetic. So the table is hashed once,
+  and a checksum is kept for each 16 kB. A piece that has changed fails the block.
+
+Tested only at these sizes: no table of gigabytes has been read, and none of the three has been timed.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

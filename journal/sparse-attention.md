@@ -1,8 +1,8 @@
-# Sparse attention gathers its positions, and blocks that share an indexer are refused
+# Sparse attention gathers its positions
 
 **Decision.** In DeepSeek-V3.2 and GLM-5 a small *indexer* scores every earlier position, and a row attends to the best 2,048. We keep the
 indexer's keys as one more head of the KV cache, copy the chosen positions into a cache of their own, and run the usual attention kernel on that.
-GLM-5.2 and 5.3 are refused.
+In GLM-5.2 and 5.3 [the row carries the choice](row-sizes.md) to the blocks that share it.
 
 ## The problem
 
@@ -44,14 +44,13 @@ With trained weights a position on the edge of the choice will sometimes fall th
 
 ## GLM-5.2
 
-Three of its blocks in four have no indexer, and use the choice of the last block that has one. Our blocks pass on one row and nothing else.
+Three of its blocks in four have no indexer, and use the choice of the last block that has one. Our blocks passed on one row and nothing else.
 
 - The row could carry the choice. 2,048 indices of 20 bits are 5 kB beside a row of 12 kB, and must not be rounded, as all else in a row is.
 - Four layers could be one block. Nothing new would go over the wire, but a block would be 22 GB at 4 bits, which few volunteers have.
 - Each block could be given a copy of that indexer. It would need the earlier block's inputs, so this does not work.
 
-The first looks best, and was not built. Until then such a file is refused by the name of its setting. A GGUF file that lists no indexers and has a
-context of 2²⁰ is refused too, since llama.cpp takes that for GLM-5.2.
+The first was built.
 
 ## Not done
 

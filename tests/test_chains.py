@@ -6,6 +6,7 @@ where it is sure to.
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Swarm, proof, reference
@@ -17,12 +18,25 @@ STEP = "--step-ms 20"
 PROMPT = [2 + (i * i + i // 7) % 46 for i in range(230)]
 ANSWER_TOKENS = 60
 SAMPLING = {"temperature": 0.3, "seed": 5, "logit_bias": {"1": -100}}
+NAMES = ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text",
+         "qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"]
 
 
-@pytest.mark.parametrize("name", ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text",
-                                  "qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"])
-def test_a_verified_session_outlives_a_kill_and_is_followed_up(tmp_path, name):
-    folder = tmp_path / name
+@pytest.fixture(scope="module")
+def stories(request, tmp_path_factory):
+    """The swarms mostly wait, so a few run side by side."""
+    folder = tmp_path_factory.mktemp("chains")
+    names = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
+    with ThreadPoolExecutor(3) as threads:
+        yield {name: threads.submit(kill_and_follow_up, folder / name) for name in names}
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_a_verified_session_outlives_a_kill_and_is_followed_up(stories, name):
+    stories[name].result()
+
+
+def kill_and_follow_up(folder):
     shutil.copytree(FIXTURES / folder.name / "folder", folder)
     # Its letters are no bytes, so the gateway could not write them out.
     vocabulary = {f"<0x{byte:02X}>": id for id, byte in enumerate(range(65, 65 + 48))}

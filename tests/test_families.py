@@ -65,7 +65,11 @@ FAMILIES = {
         in_tags("'<tool_call>' + f.name", "'<arg_key>' + k + '</arg_key><arg_value>' + text + '</arg_value>'", "'</tool_call>'"),
         ["<tool_call>", "weather<arg_key>city</arg_key><arg_value>Oslo</arg_value>", "<arg_key>days</arg_key><arg_value>2</arg_value>", "</tool_call>"]),
     "qwen3.5-moe": QWEN,
+    "qwen4-moe": QWEN,
 }
+FAMILIES["glm-5.2"] = FAMILIES["glm-5"]
+FAMILIES["deepseek-v4"] = replace(
+    FAMILIES["deepseek-v3.2"], call=[phrase.replace("function_calls", "tool_calls") for phrase in FAMILIES["deepseek-v3.2"].call])
 
 
 def template(family):
@@ -88,10 +92,12 @@ def write_scripted(folder, name):
         axis, sign = 1 + index // 2, (-1) ** index
         embedding[ids[text], axis], head[ids[successor], axis] = sign, 20 * sign
     for shard in folder.glob("*.safetensors"):
-        replace_ends(shard, {"embed_tokens.weight": 300 * embedding, "lm_head.weight": head})
+        replace_ends(shard, {"embed_tokens.weight": 300 * embedding, "head.weight": head, "tid2eid": np.tile([0, 1], (len(ids), 1))})
 
     config = json.loads((folder / "config.json").read_text())
-    config.get("text_config", config).update(family.settings, vocab_size=len(ids), max_position_embeddings=4096, eos_token_id=None)
+    # Qwen4's n-grams begin anew after that token. The others must find their ends without it.
+    end = ids[family.end] if name.startswith("qwen4") else None
+    config.get("text_config", config).update(family.settings, vocab_size=len(ids), max_position_embeddings=4096, eos_token_id=end)
     added = {ids[text]: {"content": text, "special": True} for text in controls}
     text = {"eos_token": family.end, "added_tokens_decoder": added}
     files = {"config.json": config, "generation_config.json": {}, "tokenizer_config.json": text}
@@ -118,7 +124,8 @@ def replace_ends(path, tensors):
     for name, entry in header.items():
         stored = data[start:][slice(*entry["data_offsets"])]
         for tensor in (tensor for ending, tensor in tensors.items() if name.endswith(ending)):
-            stored, entry["dtype"], entry["shape"] = tensor.astype("<f4").tobytes(), "F32", tensor.shape
+            kind, entry["dtype"] = ("<i8", "I64") if tensor.dtype == int else ("<f4", "F32")
+            stored, entry["shape"] = tensor.astype(kind).tobytes(), tensor.shape
         entry["data_offsets"] = [len(body), len(body) + len(stored)]
         body += stored
     text = json.dumps(header).encode()
@@ -141,8 +148,10 @@ def test_a_family_thinks_and_calls_a_tool_while_a_peer_is_killed(stories, name):
 def think_and_call(folder, name):
     options = {"tools": TOOLS, "temperature": 0, "chat_template_kwargs": {"thinking": True}}
     with Swarm(write_scripted(folder, name)) as swarm:
+        config = json.loads((folder / "config.json").read_text())
+        rest = f"1..{config.get('text_config', config)['num_hidden_layers']}"
         swarm.serve("0..1")
-        victim = swarm.serve("1..2", "--step-ms 100")
+        victim = swarm.serve(rest, "--step-ms 100")
         gateway = swarm.gateway()
         ask = lambda messages, **more: gateway.openai.chat.completions.create(model=name, messages=messages, extra_body=options, **more)
         # The thoughts would take the only holder 3 s, so it dies in their middle.
@@ -150,7 +159,7 @@ def think_and_call(folder, name):
         while not any(getattr(choice.delta, "reasoning_content", "") for choice in choices):
             choices += next(stream).choices
         victim.kill()
-        swarm.serve("1..2")
+        swarm.serve(rest)
         choices += [choice for chunk in stream for choice in chunk.choices]
 
         thoughts = "".join(getattr(choice.delta, "reasoning_content", "") for choice in choices)
