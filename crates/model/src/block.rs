@@ -3,6 +3,7 @@
 use crate::cache::{Cache, Lane, Memory};
 use crate::decoder::Layer;
 use crate::hashed::{self, RunningHash};
+use crate::{ModelError, RowShape};
 
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
@@ -11,17 +12,31 @@ pub struct Block(pub(crate) Weights);
 #[derive(Debug)]
 pub(crate) enum Weights {
     Decoder(Box<Layer>),
-    Hashed { index: u16 },
+    Hashed {
+        index: u16,
+    },
+    /// Hashed too, with the shapes of its inputs and of its outputs.
+    Ragged {
+        index: u16,
+        shapes: [RowShape; 2],
+    },
 }
 
 impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
-        let memory = match &self.0 {
-            Weights::Decoder(layer) => layer.new_memory(),
-            Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
-        };
-        Cache::new(memory)
+        match &self.0 {
+            Weights::Decoder(layer) => layer.new_cache(),
+            Weights::Hashed { index } | Weights::Ragged { index, .. } => {
+                Cache::new(Memory::Hashed(RunningHash::new(*index)))
+            }
+        }
+    }
+
+    /// Fails once weights that stay on disk, as Qwen4's table of n-grams does, could not be read. The rows that needed them were NaN.
+    #[inline]
+    pub fn check(&self) -> Result<(), ModelError> {
+        if let Weights::Decoder(layer) = &self.0 { layer.check() } else { Ok(()) }
     }
 
     /// Its weights, if they are those of a [narrow](Layer::is_narrow) decoder.
@@ -30,7 +45,7 @@ impl Block {
         layer.is_narrow().then_some(layer)
     }
 
-    /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
+    /// Passes each lane's rows through the block, and appends them to the lane's cache.
     /// A lane's outputs do not depend on the other lanes, nor on how its rows were split between calls.
     ///
     /// From a session's first row that is not finite, or that overflows on its way, all its outputs are NaN.
@@ -39,16 +54,20 @@ impl Block {
     /// If a lane holds part of a row, or another model's cache. No value of a float panics.
     #[inline]
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
-        let width = match &self.0 {
+        let length = match &self.0 {
             Weights::Decoder(layer) => {
                 layer.forward(lanes);
-                layer.width
+                layer.output_length()
             }
             Weights::Hashed { .. } => {
                 lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows));
                 hashed::WIDTH
             }
+            Weights::Ragged { shapes, .. } => {
+                lanes.iter_mut().for_each(|lane| lane.cache.running_hash().reshape(*shapes, lane.rows));
+                shapes[1].len()
+            }
         };
-        lanes.iter_mut().for_each(|lane| lane.spread_nan(width));
+        lanes.iter_mut().for_each(|lane| lane.spread_nan(length));
     }
 }

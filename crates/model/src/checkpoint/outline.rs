@@ -45,7 +45,9 @@ impl Outline {
                     let name = HubName::parse(name).ok_or("it is no name on the Hub")?;
                     Location::on_hub(&Hub::from_environment(&line), &name, commit)?
                 }
-                ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => return Err("it has no files".into()),
+                ModelSpec::Seeded(_) | ModelSpec::Hashed(_) | ModelSpec::Ragged(_) => {
+                    return Err("it has no files".into());
+                }
             };
             let contents = match gguf {
                 Some(file) => gguf::read(&folder, &file)?,
