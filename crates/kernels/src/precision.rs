@@ -1,6 +1,8 @@
 //! How many bits a model keeps of what it stores and sends.
 
+use crate::detect::best_level;
 use crate::kv_cache::bounded;
+use fearless_simd::dispatch;
 use half::f16;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +88,43 @@ impl ShortFloat {
     pub fn exactly(value: f32) -> Option<ShortFloat> {
         Some(ShortFloat::nearest(value)).filter(|&short| f32::from(short).to_bits() == value.to_bits())
     }
+
+    /// The little-endian bytes of the first `values`, for as long as every bit survives.
+    pub fn pack(values: &[f32]) -> Vec<u8> {
+        /// A loop with no early exit runs on vectors, so one may do this much in vain.
+        const STRIDE: usize = 256;
+        let is_exact = |&&value: &&f32| ShortFloat::exactly(value).is_some();
+        if values.first().filter(is_exact).is_none() {
+            return Vec::new();
+        }
+        let (mut packed, all) = (Vec::new(), values.len());
+        dispatch!(best_level(), _simd => {
+            let mut shorts = [0_u16; STRIDE];
+            for values in values.chunks(STRIDE) {
+                let mut lost = 0;
+                for (short, &value) in shorts.iter_mut().zip(values) {
+                    let nearest = ShortFloat::nearest(value);
+                    lost |= f32::from(nearest).to_bits() ^ value.to_bits();
+                    *short = nearest.0.to_le();
+                }
+                let count = if lost == 0 { values.len() } else { values.iter().take_while(is_exact).count() };
+                packed.reserve_exact(if lost == 0 { all - packed.len() } else { count });
+                packed.extend_from_slice(bytemuck::cast_slice::<_, [u8; 2]>(&shorts[..count]));
+                if lost != 0 {
+                    break;
+                }
+            }
+        });
+        packed.shrink_to_fit();
+        packed.into_flattened()
+    }
+
+    /// Appends the values of some that were packed.
+    pub fn unpack(packed: &[[u8; 2]], values: &mut Vec<f32>) {
+        dispatch!(best_level(), _simd => {
+            values.extend(packed.iter().map(|&bytes| f32::from(ShortFloat(u16::from_le_bytes(bytes)))));
+        });
+    }
 }
 
 impl From<ShortFloat> for f32 {
@@ -103,6 +142,18 @@ mod tests {
     #[test]
     fn every_short_float_survives_the_trip_through_f32() {
         assert!((0..=u16::MAX).map(ShortFloat).all(|short| ShortFloat::exactly(short.into()) == Some(short)));
+    }
+
+    #[test]
+    fn values_are_packed_up_to_the_first_that_would_lose_a_bit() {
+        let all = Vec::from_iter((0..=u16::MAX).map(|bits| f32::from(ShortFloat(bits))));
+        for (count, inexact) in [(0, 0.1), (1, f32::NAN), (255, 1e-12), (256, 1e12), (all.len(), 1025.0)] {
+            let packed = ShortFloat::pack(&[&all[..count], &[inexact, 1.0]].concat());
+            assert!(packed.iter().copied().eq((0..count).flat_map(|bits| (bits as u16).to_le_bytes())));
+            let mut values = Vec::new();
+            ShortFloat::unpack(packed.as_chunks().0, &mut values);
+            assert!(values.iter().map(|it| it.to_bits()).eq(all[..count].iter().map(|it| it.to_bits())));
+        }
     }
 
     #[test]

@@ -35,12 +35,10 @@ fn whole(float: f32) -> Option<u32> {
 fn runs(mut floats: &[f32]) -> Option<SmallVec<[Run<'_>; 1]>> {
     let mut runs = SmallVec::new();
     while !floats.is_empty() {
-        let shorts = floats.iter().take_while(|&&float| ShortFloat::exactly(float).is_some()).count();
-        let (run, count) = if shorts > 0 {
-            let shorts =
-                Vec::from_iter(floats[..shorts].iter().map(|&it| ShortFloat::nearest(it).0.to_le_bytes()));
-            let count = shorts.len();
-            (Run::Short(shorts.into_flattened().into()), count)
+        let shorts = ShortFloat::pack(floats);
+        let (run, count) = if !shorts.is_empty() {
+            let count = shorts.len() / size_of::<ShortFloat>();
+            (Run::Short(shorts.into()), count)
         } else {
             let numbers = Vec::from_iter(floats.iter().map_while(|&float| whole(float)));
             let count = numbers.len();
@@ -85,8 +83,7 @@ impl<'de> Visitor<'de> for Runs {
                     let (shorts, []) = bytes.as_chunks() else {
                         return Err(de::Error::custom("half of a float"));
                     };
-                    floats
-                        .extend(shorts.iter().map(|&bytes| f32::from(ShortFloat(u16::from_le_bytes(bytes)))));
+                    ShortFloat::unpack(shorts, &mut floats);
                 }
                 Run::Whole(numbers) => floats.extend(numbers.into_iter().map(|number| number as f32)),
             }

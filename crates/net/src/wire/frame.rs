@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::{AsyncRead, AsyncWrite};
-use relay_model::ModelInfo;
+use relay_model::{ModelInfo, ShortFloat};
 use relay_protocol::{Kind, MAX_FRAME_BYTES, Message};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,18 @@ pub enum Frame {
     /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
     #[serde(skip)]
     Unknown,
+}
+
+impl Frame {
+    /// Enough for most, so that a frame of rows is not moved as it grows.
+    fn likely_bytes(&self) -> usize {
+        512 + match self {
+            Frame::Message(Message::Inputs { rows, .. } | Message::Outputs { rows, .. }) => {
+                size_of_val(&rows.prefixes[..]) + size_of::<ShortFloat>() * rows.values.len()
+            }
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +84,7 @@ impl Outbox {
     }
 
     pub(super) fn push_for(&mut self, cause: Cause, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
-        let mut bytes = Vec::with_capacity(512);
+        let mut bytes = Vec::with_capacity(frame.likely_bytes());
         bytes.extend([0; PREFIX_BYTES]);
         let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
         let length = checked(bytes.len() - PREFIX_BYTES)?;

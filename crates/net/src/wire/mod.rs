@@ -115,7 +115,7 @@ impl Wire {
             backpressured: Vec::new(),
             wakeups: Wakeups::new(),
             woken: Vec::new(),
-            scratch: vec![0; 16 << 10].into(),
+            scratch: vec![0; 64 << 10].into(),
             events: VecDeque::new(),
             buffered_since_count: 0,
         }

@@ -4,6 +4,9 @@
 
 use nix::time::{ClockId, clock_gettime};
 
+use relay_model::ShortFloat;
+use relay_protocol::{ReplicaId, Rows, RunningHash, SessionId};
+
 use super::*;
 
 const ROUNDS: u32 = 2000;
@@ -45,4 +48,28 @@ async fn of_a_message_and_of_a_connection() {
         "at both ends together: a message {message:.0?}, a connection {:.2?}",
         with_connection - message
     );
+}
+
+/// One row of a large model: 16 KB on the wire.
+fn row() -> Message {
+    let values = (0..8192).map(|index| f32::from(ShortFloat::nearest((index as f32).sin()))).collect();
+    let rows =
+        Rows { start: 0, prefixes: [RunningHash::ZERO].into(), values, hash: RunningHash::ZERO, drafts: 0 };
+    let to = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
+    Message::Inputs { to, serial: 0, rows, spent: Default::default() }
+}
+
+async fn pass(test_swarm: &mut TestSwarm, message: &Message) -> Input {
+    let (to, address) = (test_swarm.id(0), Some(test_swarm.adverts[0].contact.address.clone()));
+    test_swarm.node(1).machine.outputs.push_back(Output::Send { to, address, message: message.clone() });
+    test_swarm.input(0).await
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn of_a_row() {
+    let (mut test_swarm, row) = (TestSwarm::of(2, Duration::ZERO).await, row());
+    assert!(matches!(pass(&mut test_swarm, &row).await, Input::Message { message, .. } if message == row));
+    let time = cpu_time(&mut test_swarm, async |test_swarm| drop(pass(test_swarm, &row).await)).await;
+    println!("at both ends together: a row of 16 KB {time:.0?}");
 }

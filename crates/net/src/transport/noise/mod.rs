@@ -2,7 +2,10 @@
 //!
 //! It speaks what `libp2p-noise` does. That crate derives its static key anew for each handshake, with slow
 //! arithmetic, and keeps large buffers for each connection; a session dials a dozen peers.
+//!
+//! If both sides say in the handshake that their CPUs have AES, the records after it are in AES-GCM, with the same keys.
 
+mod cipher;
 mod curve;
 mod records;
 #[cfg(test)]
@@ -18,8 +21,9 @@ use libp2p::identity::{Keypair, PublicKey};
 use prost::Message;
 use snow::HandshakeState;
 
+use self::cipher::{Cipher, has_aes};
 use self::curve::{Resolver, Secret};
-use self::records::{Reader, Secured, open, seal};
+use self::records::{Reader, Secured, begin_record};
 use super::Socket;
 
 const PATTERN: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
@@ -35,6 +39,9 @@ struct Proof {
     identity: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     signature: Vec<u8>,
+    /// libp2p has no field of this number, and so skips it.
+    #[prost(bool, tag = "100")]
+    has_aes: bool,
 }
 
 #[derive(Clone)]
@@ -42,14 +49,24 @@ pub struct Noise {
     secret: Arc<Secret>,
     proof: Arc<[u8]>,
     prologue: Arc<[u8]>,
+    has_aes: bool,
 }
 
 impl Noise {
     pub fn new(keys: &Keypair) -> Noise {
+        Noise::offering(keys, has_aes())
+    }
+
+    fn offering(keys: &Keypair, has_aes: bool) -> Noise {
         let secret = Secret::new(rand::random());
         let signature = keys.sign(&[SIGNED_PREFIX, &secret.public].concat()).expect("Ed25519 cannot fail");
-        let proof = Proof { identity: keys.public().encode_protobuf(), signature };
-        Noise { secret: Arc::new(secret), proof: proof.encode_to_vec().into(), prologue: Arc::default() }
+        let proof = Proof { identity: keys.public().encode_protobuf(), signature, has_aes };
+        Noise {
+            secret: Arc::new(secret),
+            proof: proof.encode_to_vec().into(),
+            prologue: Arc::default(),
+            has_aes,
+        }
     }
 
     /// A handshake then fails unless the other side has the same bytes.
@@ -67,17 +84,22 @@ impl Noise {
         // The first message is not encrypted, and so carries no proof.
         for payload in [&[][..], &self.proof, &self.proof] {
             if state.is_my_turn() {
-                socket.write_all(&seal(payload, |plain, out| state.write_message(plain, out))?).await?;
+                socket.write_all(&write(&mut state, payload)?).await?;
                 socket.flush().await?;
             } else {
-                poll_fn(|cx| reader.poll_record(cx, &mut socket, MOST_HANDSHAKE_BYTES)).await?;
-                let record = reader.take().ok_or(io::ErrorKind::UnexpectedEof)?;
-                proof = open(record, |sealed, out| state.read_message(sealed, out))?;
+                let heard = poll_fn(|cx| {
+                    reader
+                        .poll_record(cx, &mut socket, MOST_HANDSHAKE_BYTES, |sealed| read(&mut state, sealed))
+                });
+                proof = heard.await?.ok_or(io::ErrorKind::UnexpectedEof)?;
             }
         }
         let remote = state.get_remote_static().and_then(|key| proven(&proof, key));
         let remote = remote.ok_or_else(|| io::Error::other("the other side did not prove who it is"))?;
-        Ok((remote, Secured::new(socket, state.into_transport_mode().map_err(io::Error::other)?, reader)))
+        let is_aes = self.has_aes && Proof::decode(&proof[..]).is_ok_and(|proof| proof.has_aes);
+        let (dialer, listener) = state.dangerously_get_raw_split();
+        let keys = if dialed { [dialer, listener] } else { [listener, dialer] };
+        Ok((remote, Secured::new(socket, keys.map(|key| Cipher::new(&key, is_aes)), reader)))
     }
 
     fn begin(&self, dialed: bool) -> Result<Box<HandshakeState>, snow::Error> {
@@ -86,6 +108,21 @@ impl Noise {
             .local_private_key(&self.secret.private)?;
         if dialed { builder.build_initiator() } else { builder.build_responder() }.map(Box::new)
     }
+}
+
+/// The record of a handshake's next message.
+fn write(state: &mut HandshakeState, payload: &[u8]) -> io::Result<Vec<u8>> {
+    let mut sealed = [0; MOST_HANDSHAKE_BYTES];
+    let length = state.write_message(payload, &mut sealed).map_err(io::Error::other)?;
+    Ok([&begin_record(length), &sealed[..length]].concat())
+}
+
+/// The payload of the other side's next.
+fn read(state: &mut HandshakeState, sealed: &[u8]) -> io::Result<Vec<u8>> {
+    let mut payload = vec![0; sealed.len()];
+    let length = state.read_message(sealed, &mut payload).map_err(io::Error::other)?;
+    payload.truncate(length);
+    Ok(payload)
 }
 
 /// Who has signed for `static_key`.

@@ -6,38 +6,24 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::{AsyncRead, AsyncWrite};
-use snow::TransportState;
 
+use super::cipher::{Cipher, TAG_BYTES};
 use crate::budget::Share;
 use crate::transport::Socket;
 use crate::transport::queue::Queue;
 
 const PREFIX_BYTES: usize = 2;
-/// The most that a message adds to its payload: in a handshake, two keys and two tags.
-const MOST_ADDED: usize = 96;
-const MOST_PAYLOAD: usize = u16::MAX as usize - MOST_ADDED;
+const MOST_PAYLOAD: usize = u16::MAX as usize - TAG_BYTES;
 
 thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
 }
 
-type Outcome = Result<usize, snow::Error>;
-
-/// The record that carries `plain`.
-pub fn seal(plain: &[u8], encrypt: impl FnOnce(&[u8], &mut [u8]) -> Outcome) -> io::Result<Vec<u8>> {
-    let mut record = vec![0; PREFIX_BYTES + plain.len() + MOST_ADDED];
-    let length = encrypt(plain, &mut record[PREFIX_BYTES..]).map_err(io::Error::other)?;
-    record[..PREFIX_BYTES].copy_from_slice(&(length as u16).to_be_bytes());
-    record.truncate(PREFIX_BYTES + length);
-    Ok(record)
-}
-
-/// What a record carries.
-pub fn open(sealed: &[u8], decrypt: impl FnOnce(&[u8], &mut [u8]) -> Outcome) -> io::Result<Vec<u8>> {
-    let mut plain = vec![0; sealed.len()];
-    let length = decrypt(sealed, &mut plain).map_err(io::Error::other)?;
-    plain.truncate(length);
-    Ok(plain)
+/// The start of a record of so many bytes, with room for them.
+pub fn begin_record(bytes: usize) -> Vec<u8> {
+    let mut record = Vec::with_capacity(PREFIX_BYTES + bytes);
+    record.extend((bytes as u16).to_be_bytes());
+    record
 }
 
 /// Cuts what a socket brings into records.
@@ -45,37 +31,42 @@ pub fn open(sealed: &[u8], decrypt: impl FnOnce(&[u8], &mut [u8]) -> Outcome) ->
 pub struct Reader(Queue);
 
 impl Reader {
-    /// Waits until there is a whole record to take, or the socket has ended.
-    pub fn poll_record(
+    /// Waits for a whole record, and lends it to `open`. `None` if the socket has ended.
+    pub fn poll_record<T>(
         &mut self,
         cx: &mut Context<'_>,
         socket: &mut impl Socket,
         most_bytes: usize,
-    ) -> Poll<io::Result<()>> {
+        open: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> Poll<io::Result<Option<T>>> {
         SCRATCH.with_borrow_mut(|scratch| {
-            while self.whole().is_none() {
-                if self.0.len() > most_bytes {
+            let record = loop {
+                if let Some(bytes) = whole(&self.0) {
+                    break self.0.take(bytes);
+                } else if self.0.len() > most_bytes {
                     return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
                 }
                 self.0.tidy();
-                match ready!(Pin::new(&mut *socket).poll_read(cx, scratch))? {
-                    0 => break,
-                    read => self.0.push(&scratch[..read]),
+                let read = ready!(Pin::new(&mut *socket).poll_read(cx, scratch))?;
+                if read == 0 {
+                    return Poll::Ready(Ok(None));
                 }
-            }
-            Poll::Ready(Ok(()))
+                // Most records come whole, and are spared the copy.
+                let spared = whole(&scratch[..read]).filter(|_| self.0.is_empty());
+                self.0.push(&scratch[spared.unwrap_or(0)..read]);
+                if let Some(bytes) = spared {
+                    break &scratch[..bytes];
+                }
+            };
+            Poll::Ready(open(&record[PREFIX_BYTES..]).map(Some))
         })
     }
+}
 
-    pub fn take(&mut self) -> Option<&[u8]> {
-        let bytes = self.whole()?;
-        Some(&self.0.take(bytes)[PREFIX_BYTES..])
-    }
-
-    fn whole(&self) -> Option<usize> {
-        let bytes = PREFIX_BYTES + usize::from(u16::from_be_bytes(*self.0.first_chunk()?));
-        (self.0.len() >= bytes).then_some(bytes)
-    }
+/// The length of the record that `bytes` begin with, if they have all of it.
+fn whole(bytes: &[u8]) -> Option<usize> {
+    let length = PREFIX_BYTES + usize::from(u16::from_be_bytes(*bytes.first_chunk()?));
+    (bytes.len() >= length).then_some(length)
 }
 
 /// An encrypted socket. Each write is one record.
@@ -83,7 +74,8 @@ pub struct Secured<S>(Box<Parts<S>>);
 
 struct Parts<S> {
     socket: S,
-    cipher: TransportState,
+    outgoing: Cipher,
+    incoming: Cipher,
     reader: Reader,
     unread: Queue,
     unsent: Queue,
@@ -91,10 +83,11 @@ struct Parts<S> {
 }
 
 impl<S: Socket> Secured<S> {
-    pub fn new(socket: S, cipher: TransportState, reader: Reader) -> Secured<S> {
+    pub fn new(socket: S, [outgoing, incoming]: [Cipher; 2], reader: Reader) -> Secured<S> {
         Secured(Box::new(Parts {
             socket,
-            cipher,
+            outgoing,
+            incoming,
             reader,
             unread: Queue::default(),
             unsent: Queue::default(),
@@ -123,20 +116,24 @@ impl<S: Socket> Secured<S> {
 
 impl<S: Socket> AsyncRead for Secured<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut [u8]) -> Poll<io::Result<usize>> {
-        let Parts { socket, cipher, reader, unread, .. } = &mut *self.0;
+        let Parts { socket, incoming, reader, unread, .. } = &mut *self.0;
         if !unread.is_empty() {
             return Poll::Ready(Ok(unread.read(out)));
         }
-        if reader.poll_record(cx, socket, usize::MAX)?.is_pending() {
-            return self.wait(cx);
-        }
-        let Some(record) = reader.take() else { return Poll::Ready(Ok(0)) };
-        let read = if record.len() <= out.len() {
-            cipher.read_message(record, out).map_err(io::Error::other)?
-        } else {
-            *unread = open(record, |sealed, plain| cipher.read_message(sealed, plain))?.into();
-            unread.read(out)
+        let open = |sealed: &[u8]| {
+            let length = sealed.len().checked_sub(TAG_BYTES).ok_or(io::ErrorKind::InvalidData)?;
+            if let Some(plain) = out.get_mut(..length) {
+                return incoming.open(sealed, plain).map(|()| length);
+            }
+            let mut plain = vec![0; length];
+            incoming.open(sealed, &mut plain)?;
+            *unread = plain.into();
+            Ok(unread.read(out))
         };
+        let Poll::Ready(read) = reader.poll_record(cx, socket, usize::MAX, open)? else {
+            return self.wait(cx);
+        };
+        let Some(read) = read else { return Poll::Ready(Ok(0)) };
         if read == 0 && unread.is_empty() {
             // An empty record is not the end, and a flood of them must not keep the thread.
             cx.waker().wake_by_ref();
@@ -150,7 +147,9 @@ impl<S: Socket> AsyncWrite for Secured<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, plain: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.poll_send(cx))?;
         let plain = &plain[..plain.len().min(MOST_PAYLOAD)];
-        self.0.unsent = seal(plain, |plain, sealed| self.0.cipher.write_message(plain, sealed))?.into();
+        let mut record = begin_record(plain.len() + TAG_BYTES);
+        self.0.outgoing.seal(plain, &mut record)?;
+        self.0.unsent = record.into();
         Poll::Ready(Ok(plain.len()))
     }
 

@@ -78,6 +78,35 @@ fn every_handshake_has_new_ephemeral_keys() {
     assert_eq!(keys.len(), 5);
 }
 
+/// `snow` plays the listener. Its ciphers are ring's, and its nonces its own.
+#[test]
+fn records_are_in_aes_gcm_only_if_both_sides_offer_it() {
+    use snow::params::CipherChoice::{AESGCM, ChaChaPoly};
+    use snow::resolvers::{CryptoResolver, RingResolver};
+
+    for offers in [[true, true], [true, false], [false, true], [false, false]] {
+        let [dialer, listener] = offers.map(|has_aes| Noise::offering(&Keypair::generate_ed25519(), has_aes));
+        let (socket, mut state) = (Puppet::default(), listener.begin(false).unwrap());
+        let written = || std::mem::take(&mut socket.ends().written);
+        let mut handshake = Box::pin(dialer.shake_hands(socket.clone(), true));
+        assert!((&mut handshake).now_or_never().is_none());
+        read(&mut state, &written()[2..]).unwrap();
+        socket.ends().incoming.push_back(write(&mut state, &listener.proof).unwrap());
+        let (_, mut secured) = handshake.now_or_never().unwrap().unwrap();
+        read(&mut state, &written()[2..]).unwrap();
+
+        let mut cipher =
+            RingResolver.resolve_cipher(if offers == [true; 2] { &AESGCM } else { &ChaChaPoly }).unwrap();
+        cipher.set(&state.dangerously_get_raw_split().0);
+        for nonce in 0..2 {
+            secured.write_all(b"rows").now_or_never().unwrap().unwrap();
+            secured.flush().now_or_never();
+            let mut plain = [0; 4];
+            assert_eq!((cipher.decrypt(nonce, &[], &written()[2..], &mut plain), &plain), (Ok(4), b"rows"));
+        }
+    }
+}
+
 #[test]
 fn a_point_of_low_order_gets_no_answer() {
     // The base point is 9.
