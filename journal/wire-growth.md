@@ -38,7 +38,7 @@ so that there is one type. A receipt does not name its tokens' hash: a wrong tok
 
 | bytes, of the golden samples or by arithmetic | before | after |
 | --- | --- | --- |
-| a step's row of 8,192 floats, beside its 16,384 | about 60 | 14 more |
+| a step's row of 8,192 floats, beside its 16,384 | about 70 | 14 more |
 | a token of a prompt | 13.5 | 20 at most |
 | `Pong`, with an advert | 224 | 229 |
 | `Status` | 78 | 79 |
