@@ -1,0 +1,296 @@
+//! What an audit does about receipts that do not confirm a position.
+//!
+//! | the ledger says | the audit |
+//! | --- | --- |
+//! | two peers differ | gives both the known-answer test, and calls a third replica of their blocks. With none to be had, they compute again |
+//! | one is outvoted | bars it |
+//! | a reader has had other rows than the settled ones | holds that against the reader and its source, and has them compute again |
+//!
+//! Each ends with all replicas going back to the last confirmed position. One that is wrong there already is closed.
+
+use std::time::Duration;
+
+use super::{Audit, Ruling, Scene};
+use crate::client::pipeline::Verdict;
+use crate::client::replica::{Purpose, Replica};
+use crate::client::shared::Shared;
+use crate::client::sole_holders::SoleHolders;
+use crate::client::verify::contradiction::SEARCH_FOR_A_JUDGE;
+use crate::client::verify::disputes::{DISPUTE_ROUND_TRIPS, LONGEST_DISPUTE};
+use crate::client::verify::known_answers::KnownAnswers;
+use crate::limits::{LONGEST_STUCK_HOP, PARTITION_PERIOD};
+use crate::routing::holes;
+use crate::{GenerateError, NodeId, Span, Time};
+
+/// One of some peers has lied about the next position. It lasts until that is confirmed, or a liar is found.
+pub(super) struct Dispute {
+    pub blocks: Span,
+    pub peers: Vec<NodeId>,
+    since: Time,
+    /// Some of them had no strike before.
+    is_first: bool,
+    /// They are computing again, and so the next verdict is a new one.
+    is_retried: bool,
+    next_look: Time,
+}
+
+/// The delivered tokens rest on a sole holder that has been contradicted or convicted. None follows until that is settled.
+pub(super) struct Question {
+    pub blocks: Span,
+    /// That holder and those that contradict it.
+    pub peers: Vec<NodeId>,
+    /// When a replica was last at work that could settle it.
+    hoped_at: Time,
+}
+
+/// A verdict, as far as it says who may have lied.
+struct Finding {
+    blocks: Span,
+    peers: Vec<NodeId>,
+    /// A third replica would decide it.
+    is_split: bool,
+    /// A replica whose inputs are wrong already where it would be cut back to.
+    spoilt: Option<(NodeId, Span)>,
+    /// The same goes for one of the peers' outputs.
+    is_deep: bool,
+}
+
+impl Audit {
+    /// Acts on a verdict against the last position that the user has had.
+    pub(super) fn on_delivered(&mut self, scene: &mut Scene<'_>, verdict: Verdict) -> Result<Ruling, GenerateError> {
+        let ledger = &scene.pipeline.ledger;
+        let unchecked = |blocks: Span, peers: &[NodeId]| {
+            ledger.rests_on().iter().copied().find(|hop| hop.1.overlaps(blocks) && peers.contains(&hop.0))
+        };
+        match verdict {
+            Verdict::Outvoted { blocks, ref peers } if let Some((peer, span)) = unchecked(blocks, peers) => {
+                // One that is silent must pass the test before it serves again.
+                let known = self.test.known();
+                if scene.shared.detector.is_suspect(peer)
+                    && span.blocks().all(|block| known.contains_key(&block))
+                    && !self.test.has_marked(peer, span)
+                {
+                    self.convict(scene, peer);
+                }
+                Err(GenerateError::Disproved)
+            }
+            Verdict::Misfed { reader, .. }
+                if ledger.is_shaken() && reader.is_none_or(|(peer, span)| ledger.vouches_for(peer, span)) =>
+            {
+                Err(GenerateError::Disproved)
+            }
+            Verdict::Split { blocks, peers } if peers.len() > 1 && unchecked(blocks, &peers).is_some() => {
+                let has_hope = has_third(scene, blocks, &peers);
+                self.question(scene, blocks, peers, has_hope)
+            }
+            Verdict::Open => {
+                let blocks = ledger.rests_on().iter().map(|hop| hop.1).reduce(Span::hull);
+                let has_hope = scene.pipeline.gaps(scene.shared).is_empty();
+                self.question(scene, blocks.expect("it has been shaken"), Vec::new(), has_hope)
+            }
+            verdict => Ok(self.on_unconfirmed(scene, verdict, true)),
+        }
+    }
+
+    /// Acts on any other. It `is_deep` if it concerns a position that no replica would go back before.
+    pub(super) fn on_unconfirmed(&mut self, scene: &mut Scene<'_>, verdict: Verdict, is_deep: bool) -> Ruling {
+        let finding = match verdict {
+            Verdict::Outvoted { blocks, peers } => return self.on_outvoted(scene, blocks, &peers),
+            Verdict::Split { blocks, peers } => Finding { blocks, peers, is_split: true, spoilt: None, is_deep },
+            Verdict::Misfed { boundary: 0, .. } if !is_deep && scene.pipeline.forbid_ring() => {
+                return self.take_back(scene);
+            }
+            Verdict::Misfed { boundary, reader } => misfeeding(scene, boundary, reader, is_deep),
+            Verdict::Open | Verdict::Confirmed => match scene.pipeline.dispute.map(|it| it.boundary()) {
+                Some(boundary) => {
+                    let reader = scene.pipeline.route().iter().find(|hop| hop.span.start == boundary);
+                    misfeeding(scene, boundary, reader.map(|hop| (hop.peer, hop.span)), is_deep)
+                }
+                None => {
+                    self.leave_mute_hops(scene);
+                    return Ruling::Wait;
+                }
+            },
+        };
+        self.contest(scene, finding)
+    }
+
+    /// The next session must not settle in this one's place on a peer whose tokens stand contradicted, nor on one that spoke against it.
+    pub fn on_closed(&self, now: Time, shared: &mut Shared) {
+        let peers = self.question.as_ref().map_or(&[][..], |it| &it.peers);
+        if !peers.iter().any(|&peer| shared.reputation.is_convicted(peer)) {
+            peers.iter().for_each(|&peer| shared.reputation.disputants.add(now, peer, &[]));
+        }
+    }
+
+    pub(super) fn end_dispute(&mut self, scene: &mut Scene<'_>) {
+        if self.dispute.take().is_some() | self.question.take().is_some() {
+            scene.pipeline.set_disputants(scene.now, None);
+        }
+    }
+
+    /// Ends the dispute if one of the `liars` is a party to it, and gives its other parties.
+    pub(super) fn decide_against(&mut self, scene: &mut Scene<'_>, liars: &[NodeId]) -> Vec<NodeId> {
+        let parties = self.dispute.iter().flat_map(|it| &it.peers).chain(self.question.iter().flat_map(|it| &it.peers));
+        let mut others = Vec::from_iter(parties.copied());
+        if !others.iter().any(|peer| liars.contains(peer)) {
+            return Vec::new();
+        }
+        self.end_dispute(scene);
+        others.retain(|&peer| !liars.contains(&peer) && !self.is_discredited(peer));
+        others.iter().for_each(|&peer| self.strikes.forgive(peer));
+        others
+    }
+
+    /// Notes that none of these `peers` may come to serve further blocks unchecked, however the other holders go.
+    pub(super) fn note_parties(&mut self, scene: &mut Scene<'_>, peers: &[NodeId]) {
+        let Scene { now, shared, .. } = scene;
+        shared.reputation.on_dispute(*now, peers);
+        shared.census.invalidate();
+        self.distrusted.extend(peers);
+        for &peer in peers {
+            let is_alone = |block| [self.sole().of(block), shared.census.sole_holder(block)].contains(&Some(peer));
+            let all = Span::new(0, shared.config.model.blocks);
+            let alone = SoleHolders::new(all, |block| is_alone(block).then_some(peer));
+            let held_alone = Vec::from_iter(alone.iter().map(|(_, span)| span));
+            self.disputants.add(*now, peer, &held_alone);
+            shared.reputation.disputants.add(*now, peer, &held_alone);
+        }
+    }
+
+    /// Waits for a further holder or the test to settle whether the delivered tokens stand, and ends the session if neither does.
+    fn question(
+        &mut self,
+        scene: &mut Scene<'_>,
+        blocks: Span,
+        peers: Vec<NodeId>,
+        has_hope: bool,
+    ) -> Result<Ruling, GenerateError> {
+        let now = scene.now;
+        if self.question.as_ref().is_none_or(|it| it.peers != peers) {
+            tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, "the delivered tokens are in question");
+            self.test.repeat_if_over(now);
+            self.test_at = now;
+            scene.shared.discovery.refresh(now);
+            scene.pipeline.set_disputants(now, (!peers.is_empty()).then(|| (blocks, peers.clone())));
+            self.question = Some(Question { blocks, peers, hoped_at: now });
+        }
+        let question = self.question.as_mut().expect("just raised");
+        question.hoped_at = if has_hope { now } else { question.hoped_at };
+        if now - question.hoped_at < SEARCH_FOR_A_JUDGE {
+            return Ok(Ruling::Wait);
+        }
+        Err(self.objection(scene.shared, scene.pipeline).expect("they are in question"))
+    }
+
+    fn on_outvoted(&mut self, scene: &mut Scene<'_>, blocks: Span, peers: &[NodeId]) -> Ruling {
+        tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, "outvoted");
+        self.note_parties(scene, peers);
+        self.decide_against(scene, peers);
+        self.discredited.extend(peers);
+        self.strikes.add_proven(peers);
+        let barred = self.bar(scene);
+        let are_spoilt = |peer, span: Span| barred.contains(&peer) || peers.contains(&peer) && span.overlaps(blocks);
+        scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, are_spoilt);
+        self.take_back(scene)
+    }
+
+    /// Waits for a third replica if one is at work. Otherwise the parties compute again: at once if that is worth a try, or else after a rest.
+    fn contest(&mut self, scene: &mut Scene<'_>, finding: Finding) -> Ruling {
+        let (now, Finding { blocks, ref peers, .. }) = (scene.now, finding);
+        if self.dispute.as_ref().is_none_or(|it| it.is_retried || it.peers != *peers) {
+            self.open_dispute(scene, &finding);
+        }
+        let dispute = self.dispute.as_mut().expect("just opened");
+        let have_passed = |test: &KnownAnswers| peers.iter().all(|&peer| test.has_marked(peer, blocks));
+        let round_trip = scene.pipeline.replicas().map(|it| scene.shared.round_trip(&it.advert)).max();
+        let patience = LONGEST_DISPUTE.max(DISPUTE_ROUND_TRIPS * round_trip.unwrap_or(Duration::ZERO));
+        let is_tested = have_passed(&self.test) || now - dispute.since >= patience;
+        if now < dispute.next_look || finding.is_split && (!is_tested || has_third(scene, blocks, peers)) {
+            return Ruling::Wait;
+        }
+        dispute.next_look = now + PARTITION_PERIOD;
+        let is_first = dispute.is_first;
+        let barred = self.bar(scene);
+        let is_rematch = !is_first && barred.is_empty();
+        if is_rematch && !self.rematches.is_due(now, &mut self.test, have_passed) {
+            return Ruling::Wait;
+        } else if is_rematch {
+            self.rematches.on_try();
+        }
+        let starts_anew = is_rematch || finding.is_deep && !barred.iter().any(|peer| peers.contains(peer));
+        let are_spoilt = |peer, span: Span| {
+            barred.contains(&peer)
+                || finding.spoilt.is_some_and(|it| it.0 == peer && it.1.overlaps(span))
+                || starts_anew && peers.contains(&peer) && span.overlaps(blocks)
+        };
+        scene.pipeline.close_spoilt(now, scene.shared, scene.progress, are_spoilt);
+        self.dispute.iter_mut().for_each(|it| it.is_retried = true);
+        self.take_back(scene)
+    }
+
+    fn open_dispute(&mut self, scene: &mut Scene<'_>, finding: &Finding) {
+        let (now, &Finding { blocks, ref peers, is_split, .. }) = (scene.now, finding);
+        tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, is_split, "a dispute");
+        let known = self.dispute.take().filter(|it| !it.is_retried).map(|it| it.peers).unwrap_or_default();
+        let is_first = self.strikes.add(&Vec::from_iter(peers.iter().copied().filter(|it| !known.contains(it))));
+        self.note_parties(scene, peers);
+        self.test.repeat(now);
+        self.test_at = now;
+        scene.pipeline.set_disputants(now, is_split.then(|| (blocks, peers.clone())));
+        self.dispute =
+            Some(Dispute { blocks, peers: peers.clone(), since: now, is_first, is_retried: false, next_look: now });
+    }
+
+    /// Does without the hops that have passed a row on, answer their specs, and send no receipt for it.
+    fn leave_mute_hops(&mut self, scene: &mut Scene<'_>) {
+        let (now, position) = (scene.now, scene.progress.checked_position());
+        let Some(since) = scene.progress.released.waiting_since.filter(|&at| now - at >= LONGEST_STUCK_HOP) else {
+            return;
+        };
+        let detector = &scene.shared.detector;
+        let is_mute = |it: &&Replica| {
+            let due = since.max(it.progressed) + LONGEST_STUCK_HOP;
+            it.purpose == Purpose::Route
+                && it.receipted <= position
+                && it.progress(scene.progress.length()).1 > position
+                && detector.last_answer(it.peer()).is_some_and(|at| at >= due)
+                && !detector.is_suspect(it.peer())
+        };
+        let mute = Vec::from_iter(scene.pipeline.replicas().filter(is_mute).map(Replica::peer));
+        if mute.is_empty() {
+            return;
+        }
+        tracing::debug!(session = scene.progress.id.0, ?mute, "these hops send no receipts");
+        self.strikes.add_proven(&mute);
+        let barred = self.bar(scene);
+        let is_left = |peer, _| mute.contains(&peer) || barred.contains(&peer);
+        scene.pipeline.close_spoilt(now, scene.shared, scene.progress, is_left);
+    }
+}
+
+/// The rows at a `boundary` have been false on their way to a `reader`, or else to the client.
+fn misfeeding(scene: &Scene<'_>, boundary: u16, reader: Option<(NodeId, Span)>, is_deep: bool) -> Finding {
+    let replicas = || scene.pipeline.replicas();
+    let source = match reader {
+        Some((peer, span)) => {
+            let reader = replicas().find(|it| it.peer() == peer && it.span.covers(span));
+            let epoch = reader.and_then(|it| it.last_source().or(it.source()));
+            replicas().find(|it| Some(it.id.epoch) == epoch).map(|it| (it.peer(), it.span))
+        }
+        None => scene.pipeline.route().iter().find(|it| it.span.contains(boundary - 1)).map(|it| (it.peer, it.span)),
+    };
+    let parties = || source.into_iter().chain(reader);
+    let mut peers = Vec::from_iter(parties().map(|it| it.0));
+    peers.dedup();
+    let blocks = parties().map(|it| it.1).reduce(Span::hull).unwrap_or(scene.pipeline.blocks());
+    Finding { blocks, peers, is_split: false, spoilt: reader.or(source).filter(|_| is_deep), is_deep: false }
+}
+
+/// Whether replicas on other peers than these are at work on all the disputed `blocks`.
+fn has_third(scene: &Scene<'_>, blocks: Span, peers: &[NodeId]) -> bool {
+    let is_third = |it: &&Replica| {
+        (it.is_witness || it.is_active()) && !peers.contains(&it.peer()) && !scene.shared.detector.is_suspect(it.peer())
+    };
+    holes(blocks, scene.pipeline.replicas().filter(is_third).map(|it| it.span)).is_empty()
+}
