@@ -56,8 +56,8 @@ impl SoleHolders {
     /// Takes the place of the `earlier` ones. Each that `still_serves` stays trusted.
     pub fn relieve(&mut self, earlier: &SoleHolders, still_serves: impl Fn(NodeId) -> bool) {
         let earlier = earlier.iter().chain(earlier.relieved());
-        self.relieved =
-            earlier.filter(|&(peer, span)| !self.trusts(peer, span) && still_serves(peer)).collect();
+        let is_relieved = |peer, span| !self.trusts(peer, span) && self.verified(span).is_empty();
+        self.relieved = earlier.filter(|&(peer, span)| is_relieved(peer, span) && still_serves(peer)).collect();
     }
 
     /// Those of `blocks` that are verified.

@@ -21,7 +21,8 @@ impl Request {
             .sum()
     }
 
-    fn recorded(&self, span: Span) -> impl Iterator<Item = u16> {
+    /// The boundaries that it records.
+    pub(super) fn recorded(&self, span: Span) -> impl Iterator<Item = u16> {
         self.earlier_taps.iter().copied().filter(move |boundary| span.contains(boundary - 1))
     }
 
@@ -35,7 +36,7 @@ impl Request {
         let blocks = Span::new(0, self.tap.filter(|_| !self.earlier_taps.is_empty())?);
         // A sole holder records for every chain.
         let copies =
-            |boundary: u16| if shared_blocks.iter().any(|it| it.contains(boundary - 1)) { chains } else { 1 };
+            |boundary: u16| if shared_blocks.iter().any(|it| it.contains(boundary - 1)) { shared.copies_on_sole_holder(chains) } else { 1 };
         let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).map(copies).sum());
         let membership = shared.discovery.membership();
         let fits = |peer| membership.advert(peer).is_some_and(|it| needed(it.span) <= it.cache_positions);

@@ -66,11 +66,17 @@ impl Drafting {
         Some(SessionEvent::Trip { tokens, rows })
     }
 
+    /// The session has gone back to this `length`.
+    pub fn on_taken_back(&mut self, length: u32) {
+        self.guesses.forget_from(length);
+        (self.trip, self.is_ahead) = ((0, 0), false);
+    }
+
     /// Sets its bid, and returns how many tokens it gets in the time of a trip. Without bids, easy texts would take all the room.
     pub fn review(&mut self, now: Time, shared: &Shared, stream: &Stream) -> f32 {
         let (trip_ms, typical_ms) = (stream.pace.mean_ms(), shared.cost_model.typical_token_ms());
         let so_far_ms = to_ms(now - self.asked) + PRIOR_TOKENS * typical_ms.unwrap_or(trip_ms);
-        let token_ms = so_far_ms / (stream.delivered() as f32 + PRIOR_TOKENS);
+        let token_ms = so_far_ms / (stream.picked() as f32 + PRIOR_TOKENS);
         self.bid =
             typical_ms.map_or(1.0, |it| (token_ms / it).powi(BID_POWER).clamp(*BIDS.start(), *BIDS.end()));
         (trip_ms / token_ms).clamp(1.0, (1 + MOST_DRAFTS) as f32)

@@ -88,9 +88,14 @@ impl Guesses {
         self.promised = RECORD_MEMORY * self.promised + guess.map_or(0.0, |it| it.confidence);
         self.is_at_a_loss = false;
         if !is_hit {
-            self.made.clear();
-            self.agreed = self.agreed.min(position);
+            self.forget_from(position);
         }
+    }
+
+    /// The drafter's text is wrong from `position` on.
+    pub fn forget_from(&mut self, position: u32) {
+        self.made.clear();
+        self.agreed = self.agreed.min(position);
     }
 }
 

@@ -65,12 +65,17 @@ impl Shared {
             }
         }
         for block in shared_blocks.iter().flat_map(|span| span.indices()) {
-            caches[block] = vec![caches[block].iter().max()? / count as u32; count];
+            caches[block] = vec![caches[block].iter().max()? / self.copies_on_sole_holder(count as u32); count];
         }
         let nth_largest = |caches: &mut Vec<u32>| {
             let nth = caches.len().checked_sub(count)?;
             Some(*caches.select_nth_unstable(nth).1)
         };
         caches[blocks.indices()].iter_mut().map(nth_largest).min().flatten()
+    }
+
+    /// How often a sole holder computes a session that needs so many `holders` of other blocks.
+    pub fn copies_on_sole_holder(&self, holders: u32) -> u32 {
+        if self.config.strategy.witnesses { 1 } else { holders }
     }
 }

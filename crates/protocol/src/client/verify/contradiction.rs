@@ -16,7 +16,7 @@ use crate::client::shared::Shared;
 use crate::{GenerateError, NodeId, Span, Time};
 
 /// Time to hear of the holders that there are. With the repair before it, the user has waited less than 10 s.
-const SEARCH_FOR_A_JUDGE: Duration = Duration::from_secs(5);
+pub(super) const SEARCH_FOR_A_JUDGE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Standing {
@@ -201,6 +201,9 @@ impl Verifier {
 
     /// Why the token that is being picked must not end the answer, if so. A session reads convictions only between tokens.
     pub fn objection(&self, shared: &Shared) -> Option<GenerateError> {
+        if let Some(audit) = &self.audit {
+            return audit.objection(shared, self.lead());
+        }
         let is_convicted = self.standing.rests_on.iter().any(|hop| shared.reputation.is_convicted(hop.0));
         is_convicted.then_some(GenerateError::Disproved).or_else(|| self.standing.verdict())
     }

@@ -16,6 +16,10 @@ pub(super) const MOST_DISPUTANTS: usize = 4096;
 pub(super) struct Disputants(FxHashMap<NodeId, (Time, Vec<Span>)>);
 
 impl Disputants {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.0.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
     }

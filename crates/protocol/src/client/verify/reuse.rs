@@ -49,6 +49,7 @@ impl Verifier {
     ) -> Vec<(usize, Retained)> {
         self.dismiss_recruit(now, shared);
         self.report_objections(now, shared);
+        self.audit.iter().for_each(|audit| audit.on_closed(now, shared));
         let is_sound = self.is_worth_continuing() && self.objection(shared).is_none();
         let mut retained = Vec::new();
         for (index, pipeline) in self.pipelines().enumerate() {
@@ -62,7 +63,7 @@ impl Verifier {
     /// that were unverified only for a while.
     fn is_worth_continuing(&self) -> bool {
         if self.quorum == 1 {
-            return self.known_answers.is_none();
+            return self.known_answers.is_none() && self.audit.as_ref().is_none_or(|it| !it.is_in_dispute());
         }
         self.sides.len() == self.quorum
             && self

@@ -4,7 +4,7 @@ use relay_model::ModelInfo;
 
 use super::{Heritage, Replica};
 use crate::activation_log::ActivationLog;
-use crate::{Hooks, Job, RECORDING};
+use crate::{Hooks, Job, RECORDING, RunningHash};
 
 impl Replica {
     /// For a replica that has yet to compute anything.
@@ -12,6 +12,7 @@ impl Replica {
         if !hooks.recorded.is_empty() {
             self.tapped = Some(ActivationLog::new(model, RECORDING, 0..u32::MAX));
         }
+        self.recorded = hooks.recorded.iter().map(|&boundary| RunningHash::first(model, boundary)).collect();
         self.hooks = hooks;
     }
 
@@ -34,8 +35,10 @@ impl Replica {
         let Some(log) = self.tapped.as_mut().filter(|_| job.drafts == 0) else { return self.give_up_tap() };
         let width = job.values.len() / job.positions as usize;
         for (index, position) in (job.start..job.start + job.positions).enumerate() {
-            for rows in job.tapped.chunks(job.values.len()) {
-                log.push(self.inputs.prefix_at(position), &rows[index * width..][..width]);
+            for (rows, hash) in job.tapped.chunks(job.values.len()).zip(&mut self.recorded) {
+                let (prefix, row) = (self.inputs.prefix_at(position), &rows[index * width..][..width]);
+                log.push(prefix, row);
+                *hash = hash.then(prefix, row);
             }
         }
     }

@@ -71,6 +71,12 @@ impl Ledger {
         self.last.as_ref().map_or(&[], |it| &it.rests_on)
     }
 
+    /// The peers whose word for the last confirmed position another has borne out.
+    pub fn checked_peers(&self) -> impl Iterator<Item = NodeId> {
+        let receipts = self.last.iter().flat_map(|it| &it.sheet.receipts);
+        receipts.filter(|it| it.trust == Trust::Proven).map(|it| it.peer)
+    }
+
     pub fn is_shaken(&self) -> bool {
         self.last.as_ref().is_some_and(|it| it.is_shaken)
     }

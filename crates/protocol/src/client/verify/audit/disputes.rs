@@ -244,7 +244,7 @@ impl Audit {
 
     /// Does without the hops that have passed a row on, answer their specs, and send no receipt for it.
     fn leave_mute_hops(&mut self, scene: &mut Scene<'_>) {
-        let (now, position) = (scene.now, scene.progress.checked_position());
+        let (now, position) = (scene.now, scene.progress.released.position);
         let Some(since) = scene.progress.released.waiting_since.filter(|&at| now - at >= LONGEST_STUCK_HOP) else {
             return;
         };

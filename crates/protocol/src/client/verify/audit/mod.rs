@@ -157,7 +157,7 @@ impl Audit {
             return Ok(self.take_back(scene));
         }
         let (progress, sole) = (scene.progress, &self.unverified.sole);
-        let tokens = progress.tokens.hash_at(progress.checked_position());
+        let tokens = progress.tokens.hash_at(progress.released.position);
         let is_due = !rows.is_empty() || self.dispute.is_some() || scene.pipeline.dispute.is_some();
         let ledger = &mut scene.pipeline.ledger;
         let (verdict, is_delivered) = match ledger.judge_last(sole) {

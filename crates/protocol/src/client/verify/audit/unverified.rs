@@ -25,6 +25,8 @@ pub(super) struct Unverified {
     heirs_at: Time,
     /// The blocks that have had a second holder during the session. One that comes to those is taken as a witness again.
     deserted: Vec<Span>,
+    /// The last sole holder that each block has had before the present ones.
+    earlier: SoleHolders,
     /// The blocks that the user knows to be unverified.
     told: Vec<Span>,
     /// Since when further blocks have seemed to lack a second holder.
@@ -143,7 +145,7 @@ impl Audit {
         let survivor = || census.survivor(block, least_cache).filter(|peer| !self.distrusted.contains(peer));
         // Tokens have rested on this one in this block already, so a visitor's conviction gives it nothing new.
         let earlier = || {
-            let peer = self.unverified.sole.earlier(block).filter(|_| !self.liars.is_empty())?;
+            let peer = self.unverified.earlier.of(block).filter(|_| !self.liars.is_empty())?;
             let holders = || census.present_holders(scene.now, scene.shared, block);
             (holders().any(|it| it == peer) && holders().all(|it| self.liars.contains_key(&it) == (it != peer))).then_some(peer)
         };
@@ -223,7 +225,8 @@ impl Audit {
         state.deserted = union(pipeline.blocks(), deserted);
         if !is_newcomer {
             let is_hop = |peer| pipeline.route().iter().any(|it| it.peer == peer);
-            sole.succeed(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
+            state.earlier = SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
+            sole.relieve(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
             state.changed_at = Some(scene.now);
         }
         (state.sole, state.heirs, state.heirs_at) = (sole, SoleHolders::default(), scene.now);
