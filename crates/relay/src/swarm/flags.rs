@@ -7,6 +7,7 @@ use anyhow::ensure;
 use clap::builder::BoolishValueParser;
 use relay_model::ModelSpec;
 use relay_net::{JoinTarget, NetError};
+use relay_protocol::Strategy;
 
 use super::keys::{self, Source};
 use super::{Invitation, Swarm};
@@ -44,6 +45,9 @@ pub struct SwarmFlags {
     /// Learn of peers from the DHT alone, where joins and failures show later
     #[arg(long, env = "RELAY_NO_GOSSIP", value_parser = BoolishValueParser::new())]
     no_gossip: bool,
+    /// Verify with one chain and its witnesses, which is still being measured
+    #[arg(long, env = "RELAY_WITNESSES", hide = true, value_parser = BoolishValueParser::new())]
+    witnesses: bool,
     #[command(flatten)]
     private: Private,
 }
@@ -77,6 +81,7 @@ impl Invited {
             model: None,
             weights: self.flags.weights.clone(),
             no_gossip: self.flags.no_gossip,
+            witnesses: self.flags.witnesses,
             private: Private { swarm_key: None },
         };
         flags.resolve(output).await
@@ -112,7 +117,7 @@ impl SwarmFlags {
             key_file: None,
             is_own_key: false,
             weights,
-            no_gossip: self.no_gossip,
+            strategy: Strategy { gossip: !self.no_gossip, witnesses: self.witnesses, ..Strategy::default() },
             search_time: Default::default(),
         };
         for way in first.iter().chain(&self.join) {

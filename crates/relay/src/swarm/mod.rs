@@ -60,7 +60,7 @@ pub struct Swarm {
     /// Whether `key` is the one that the peer's folder keeps as a founder's.
     pub is_own_key: bool,
     pub weights: Option<PathBuf>,
-    no_gossip: bool,
+    strategy: Strategy,
     /// The time that has gone on waiting for its nodes to answer.
     search_time: Mutex<Duration>,
 }
@@ -271,7 +271,7 @@ impl Swarm {
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
-        let strategy = Strategy { gossip: !self.no_gossip, ..Strategy::default() };
+        let strategy = self.strategy.clone();
         NodeOptions { key: self.key, strategy, ..NodeOptions::new(Arc::new(model), join) }
     }
 

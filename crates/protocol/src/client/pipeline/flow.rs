@@ -212,6 +212,7 @@ impl Flow {
             let is_eager = match replica.purpose {
                 Purpose::Route => is_eager || start > 0 || replica.bridge.is_some(),
                 Purpose::Target => target_class != Class::Background,
+                Purpose::Witness => true,
                 Purpose::Standby | Purpose::Idle => start > 0,
             };
             if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {

@@ -5,6 +5,7 @@
 
 use rustc_hash::FxHashSet;
 
+use super::replicas::Hop;
 use super::tries::own_address;
 use crate::client::planner::Choice;
 use crate::membership::Membership;
@@ -34,5 +35,15 @@ pub(super) fn mark(
     let only_here = holes(blocks, holders.iter().filter(|it| !it.is_neighbour).map(|it| it.span));
     for holder in holders {
         holder.is_neighbour &= !only_here.iter().any(|gap| gap.covers(holder.span));
+    }
+}
+
+/// The same for the `holders` that could be witnesses, each within one of the `hops`, beside that hop's peer.
+pub(super) fn mark_beside_hops(holders: &mut [Choice<'_>], hops: &[Hop], membership: &Membership) {
+    holders.sort_by_key(|it| it.span.start);
+    for hop in hops {
+        let [first, end] =
+            [hop.span.start, hop.span.end].map(|at| holders.partition_point(|it| it.span.start < at));
+        mark(&mut holders[first..end], &FxHashSet::from_iter([hop.peer]), membership, hop.span);
     }
 }

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::client::replica::Replica;
+use crate::client::shared::Shared;
 use crate::limits::{NOTABLE_PAUSE, POLL_PERIOD};
 use crate::time::to_ms;
 
@@ -22,6 +24,18 @@ pub(super) struct Report {
     /// The part of the latter that passed under earlier sources.
     pub earlier_input_ms: f32,
     pub queue_ms: f32,
+}
+
+impl Report {
+    pub fn of(replica: &Replica, shared: &Shared, length: u32, pace_ms: f32) -> Report {
+        Report {
+            epoch: replica.id.epoch,
+            source: replica.source(),
+            overruns_ms: replica.overruns_ms(shared, length, pace_ms),
+            earlier_input_ms: replica.delays.earlier_input_ms(),
+            queue_ms: replica.delays.queue_ms(),
+        }
+    }
 }
 
 impl Poller {

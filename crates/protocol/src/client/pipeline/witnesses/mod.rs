@@ -1,0 +1,279 @@
+//! Keeps a second way through all blocks, whose receipts confirm the route's.
+//!
+//! The witnesses are a chain that draws on the route's pool of replicas. A lost one is replaced at once, usually by its hop's spare. Any other
+//! change is made before the break: the *next* witnesses catch up beside the present ones, and take over stretch by stretch. That is how a
+//! stuck witness is hedged, and how the chain is cut again where the hops are, once those have changed.
+
+mod cuts;
+mod search;
+mod sources;
+mod watch;
+
+use std::time::Duration;
+
+use self::search::{Finding, Plan, WitnessSearch};
+use super::choices::Context;
+use super::poll::Poller;
+use super::replan::{Search, Shortage, Situation, Stage};
+use super::route_state::RouteState;
+use super::{Exclusions, Hop, Pipeline};
+use crate::client::progress::{Progress, WaitReason};
+use crate::client::replica::{Phase, Replica};
+use crate::client::shared::Shared;
+use crate::limits::SEARCH_PERIOD;
+use crate::time::from_ms;
+use crate::{Class, NodeId, Span, Time};
+
+pub(super) struct Witnesses {
+    /// When they are planned next.
+    pub due: Option<Time>,
+    pub state: RouteState,
+    /// What the last plan failed for, if tokens wait for that.
+    pub shortage: Option<Shortage>,
+    /// How urgent the next witnesses' catching up is.
+    pub next_class: Class,
+    /// What a step should take through them, and their last repair.
+    step_ms: f32,
+    catch_up_ms: f32,
+    /// The blocks that need a further witness, and the peers that it must not be on.
+    disputed: Option<(Span, Vec<NodeId>)>,
+    /// The chain that the user was last shown.
+    shown: Vec<Hop>,
+    poller: Poller,
+    /// The first position that is not confirmed, how many replicas owe a receipt for it, and when either last moved on.
+    step: (u32, usize),
+    moved_at: Time,
+    /// Since when that position has waited for them.
+    awaited_since: Option<Time>,
+}
+
+impl Witnesses {
+    pub fn new(now: Time, first_position: u32) -> Witnesses {
+        Witnesses {
+            due: None,
+            state: RouteState::default(),
+            shortage: None,
+            next_class: Class::Background,
+            step_ms: f32::INFINITY,
+            catch_up_ms: 0.0,
+            disputed: None,
+            shown: Vec::new(),
+            poller: Poller::new(now),
+            step: (first_position, 0),
+            moved_at: now,
+            awaited_since: None,
+        }
+    }
+
+    /// The user has been shown a route, which says nothing of them.
+    pub fn show_again(&mut self) {
+        self.shown.clear();
+    }
+
+    /// They have been admitted with the route, and need so long for the prompt.
+    pub fn on_start(&mut self, now: Time) {
+        self.poller.rest(now, from_ms(self.catch_up_ms));
+    }
+
+    /// Whether the replicas that they have left may yet be needed.
+    pub fn is_unsettled(&self) -> bool {
+        self.state.is_repairing() || self.disputed.is_some() || self.next_class == Class::Repair
+    }
+}
+
+impl Pipeline {
+    pub fn witnesses(&self) -> &[Hop] {
+        &self.replicas.witnesses
+    }
+
+    /// The witnesses, if the user has yet to be shown them.
+    pub fn take_new_witnesses(&mut self) -> Option<Vec<(NodeId, Span)>> {
+        if self.route().is_empty() || self.witnesses.shown == self.replicas.witnesses {
+            return None;
+        }
+        self.witnesses.shown.clone_from(&self.replicas.witnesses);
+        Some(self.witnesses().iter().map(|it| (it.peer, it.span)).collect())
+    }
+
+    /// While some blocks are `disputed`, they get a further witness on none of these peers. The present ones stay.
+    pub fn set_disputants(&mut self, now: Time, disputed: Option<(Span, Vec<NodeId>)>) {
+        if self.witnesses.disputed != disputed {
+            self.witnesses.disputed = disputed;
+            self.reconsider_witnesses(now);
+        }
+    }
+
+    /// Has the witnesses planned again at `time`.
+    pub fn reconsider_witnesses(&mut self, time: Time) {
+        if self.replicas.is_witnessed {
+            self.witnesses.due = Some(self.witnesses.due.map_or(time, |at| at.min(time)));
+            self.reconcile_at = self.reconcile_at.min(time);
+        }
+    }
+
+    /// Whether a newcomer's target has witnesses that have all been granted, or needs none.
+    pub(super) fn are_witnesses_admitted(&self, shared: &Shared) -> bool {
+        let is_granted = |it: Option<&Replica>| it.is_some_and(Replica::is_granted);
+        !self.replicas.is_witnessed
+            || self.are_witnesses_whole(shared, self.target())
+                && self.replicas.witnessing().all(is_granted)
+                && self.witnesses.due.is_none()
+    }
+
+    /// What a token waits for, if that is a witness.
+    pub(super) fn witness_wait(&self, shared: &Shared) -> Option<WaitReason> {
+        let Witnesses { shortage, state, step: (position, _), .. } = &self.witnesses;
+        let owes = |hop: &&Hop| self.replicas.get(hop.epoch).is_none_or(|it| it.receipted <= *position);
+        let is_lost = |hop: &&Hop| !self.replicas.is_sound(shared, &[**hop]);
+        let behind = || self.witnesses().iter().find(is_lost).or(self.witnesses().iter().find(owes));
+        Some(match *shortage {
+            Some(Shortage { blocks, is_full, .. }) => WaitReason::Refused { blocks, is_full },
+            None if self.witnesses.awaited_since.is_none() => return None,
+            None if state.is_repairing() => {
+                WaitReason::Repair(behind()?.span, from_ms(self.witnesses.catch_up_ms))
+            }
+            None => WaitReason::Slow(behind()?.span),
+        })
+    }
+
+    /// Brings the witnesses in line with the hops, and gives each its source.
+    pub(super) fn keep_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        if !self.replicas.is_witnessed {
+            return;
+        }
+        // A broken route is about to give way to its target. Without one, nothing is known of the hops to come.
+        let hops = if self.state.is_broken() { self.target() } else { self.route() }.to_vec();
+        if hops.is_empty() && self.route().is_empty() {
+            self.replicas.set_witnesses(Vec::new(), Vec::new());
+            self.witnesses.shortage = None;
+        } else if !hops.is_empty() {
+            if self.witnesses.state.observe(now, self.are_witnesses_whole(shared, &hops)) {
+                self.on_witness_lost(now, shared, progress);
+            }
+            if self.witnesses.due.take_if(|at| *at <= now).is_some() {
+                self.plan_witnesses(now, shared, progress, &hops);
+            }
+            self.let_next_witnesses_in(now, &hops);
+        }
+        if !progress.released.has_tokens {
+            self.forecast.prefill_ms = self.forecast.prefill_ms.max(self.witnesses.catch_up_ms);
+        }
+        let is_waiting = self.witnesses.state.is_repairing() || !progress.released.has_tokens;
+        sources::choose(shared, &mut self.replicas, progress.length(), is_waiting);
+    }
+
+    fn are_witnesses_whole(&self, shared: &Shared, hops: &[Hop]) -> bool {
+        self.replicas.is_sound(shared, self.witnesses())
+            && self.witnesses().iter().all(|it| !self.excluded.peers.contains(&it.peer))
+            && cuts::vouching_for_itself(hops, self.witnesses()).is_none()
+    }
+
+    fn on_witness_lost(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        if !self.route().is_empty() {
+            let lost = self.witnesses().iter().filter(|it| !self.replicas.is_sound(shared, &[**it]));
+            let waited = self.witnesses.awaited_since.map_or(Duration::ZERO, |since| now - since);
+            tracing::debug!(session = progress.id.0, ?waited, lost = ?Vec::from_iter(lost), "a witness is lost");
+            shared.discovery.refresh(now);
+            self.refusals.forget_background();
+        }
+        // A newcomer's refusals are weighed together, at the time that is set.
+        self.witnesses.due.get_or_insert(now);
+    }
+
+    fn plan_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, hops: &[Hop]) {
+        let state = &self.witnesses.state;
+        let stage = match () {
+            () if self.route().is_empty() => Stage::Newcomer,
+            () if state.is_broken() => Stage::Broken,
+            () if state.is_repairing() || !progress.released.has_tokens => Stage::CatchingUp,
+            () => Stage::Running,
+        };
+        let expected_back = self.replicas.expected_back(now, shared);
+        let situation =
+            Situation { stage, expected_back, token_ms: self.witnesses.step_ms, ..Situation::default() };
+        // What is reserved for a sole holder binds only the hops.
+        let excluded = &Exclusions { peers: self.excluded.peers.clone(), ..Exclusions::default() };
+        let context = Context { excluded, is_broken: stage == Stage::Broken, ..self.context() };
+        let search = Search { now, shared, progress, context, situation };
+        let (finding, step_ms) =
+            WitnessSearch { search, hops, disputed: self.witnesses.disputed.as_ref() }.decide();
+        shared.plans_made += 1;
+        self.witnesses.step_ms = step_ms.unwrap_or(self.witnesses.step_ms);
+        match finding {
+            Finding::Wait(until) => self.reconsider_witnesses(until),
+            Finding::Keep => {
+                (self.witnesses.shortage, self.witnesses.next_class) = (None, Class::Background);
+                self.replicas.set_witnesses(self.witnesses().to_vec(), Vec::new());
+            }
+            Finding::Lack(shortage) => {
+                self.witnesses.shortage = Some(shortage);
+                shared.discovery.find_room(now, shortage.blocks);
+                shared.probe_silent_holders(now, shortage.blocks);
+                self.reconsider_witnesses(now + SEARCH_PERIOD + shared.lag.slack());
+            }
+            Finding::Chain(plan) => self.aim_witnesses(now, shared, progress, plan, stage),
+        }
+    }
+
+    fn aim_witnesses(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        plan: Plan,
+        stage: Stage,
+    ) {
+        let Plan { witnesses, class, catch_up_ms } = plan;
+        self.note_tries(now, &witnesses);
+        let chain = self.replicas.witnesses_for(now, shared, progress, witnesses);
+        if chain != self.replicas.next_witnesses && chain != self.witnesses() {
+            let new = chain.iter().filter(|it| !self.witnesses().contains(it));
+            let new = Vec::from_iter(new.filter_map(|it| self.replicas.get(it.epoch)));
+            tracing::debug!(
+                session = progress.id.0,
+                length = progress.length(),
+                ?class,
+                catch_up_ms,
+                ?new,
+                "planned witnesses"
+            );
+            self.standbys.on_missing(now);
+        }
+        self.witnesses.shortage = None;
+        if class == Class::Repair {
+            self.witnesses.catch_up_ms = catch_up_ms;
+        }
+        if stage.has_route() {
+            self.witnesses.next_class = class;
+            let next = if chain == self.witnesses() { Vec::new() } else { chain };
+            self.replicas.set_witnesses(self.witnesses().to_vec(), next);
+        } else {
+            self.witnesses.next_class = Class::Background;
+            self.replicas.set_witnesses(chain, Vec::new());
+            self.witnesses.state.on_switch(now, stage == Stage::Broken);
+        }
+    }
+
+    /// Lets the next witnesses take over where they have caught up.
+    fn let_next_witnesses_in(&mut self, now: Time, hops: &[Hop]) {
+        let next = &self.replicas.next_witnesses;
+        if next.is_empty() || self.witnesses.disputed.is_some() {
+            return;
+        }
+        let position = self.witnesses.step.0;
+        let is_ready = |hop: &Hop| {
+            self.replicas
+                .get(hop.epoch)
+                .is_some_and(|it| it.phase == Phase::Ready && it.receipted >= position)
+        };
+        let chain = cuts::spliced(self.witnesses(), next, is_ready);
+        if chain != self.witnesses() && cuts::vouching_for_itself(hops, &chain).is_none() {
+            let next = if chain == *next { Vec::new() } else { next.clone() };
+            if next.is_empty() {
+                self.reconsider_witnesses(now + SEARCH_PERIOD);
+            }
+            self.replicas.set_witnesses(chain, next);
+            self.standbys.on_missing(now);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Which witnesses a pipeline should have. The planner finds them as it finds a route, among other choices.
+
+use super::cuts;
+use crate::client::pipeline::Hop;
+use crate::client::pipeline::choices::Choices;
+use crate::client::pipeline::replan::{Decision, Search, Shortage, Stage};
+use crate::client::pipeline::replicas::Chosen;
+use crate::client::planner::Urgency;
+use crate::limits::NOTABLE_PAUSE;
+use crate::routing::Path;
+use crate::time::to_ms;
+use crate::{Class, NodeId, Role, Span, Time};
+
+pub(super) enum Finding {
+    /// The present witnesses are as they should be.
+    Keep,
+    /// Better choices are about to come back.
+    Wait(Time),
+    Lack(Shortage),
+    Chain(Plan),
+}
+
+pub(super) struct Plan {
+    pub witnesses: Vec<Chosen>,
+    /// How urgent their catching up is, and how long that should take.
+    pub class: Class,
+    pub catch_up_ms: f32,
+}
+
+/// One look at the choices. The stage of its `search` is that of the witnesses.
+pub(super) struct WitnessSearch<'a> {
+    pub search: Search<'a>,
+    /// The hops that they are for.
+    pub hops: &'a [Hop],
+    /// These blocks need a witness on none of these peers.
+    pub disputed: Option<&'a (Span, Vec<NodeId>)>,
+}
+
+impl<'a> WitnessSearch<'a> {
+    /// Also gives what a step should take through the present witnesses, unless they are to be replaced for that.
+    pub fn decide(&self) -> (Finding, Option<f32>) {
+        let Search { context, situation, .. } = self.search;
+        let own = self.choices(None);
+        let present = own.path_of(&context.replicas.witnesses).filter(|_| situation.stage.has_route());
+        let Some(present) = present else { return (self.urgent(), None) };
+        let step_ms = own.planner().token_ms(&present);
+        let is_slow = own.is_troubled(&present) || situation.is_degraded(step_ms);
+        match (is_slow || situation.stage == Stage::CatchingUp).then(|| self.urgent()) {
+            Some(Finding::Keep) | None if situation.stage == Stage::Running => (self.recut(), Some(step_ms)),
+            finding => (finding.unwrap_or(Finding::Keep), None),
+        }
+    }
+
+    /// The witnesses that would confirm the next token soonest. Those that exist are welcome wherever they are cut.
+    fn urgent(&self) -> Finding {
+        let Search { progress, context, situation, .. } = self.search;
+        let role = if situation.stage == Stage::Newcomer { Role::Standby } else { Role::Active };
+        let mut choices = self.choices(situation.expected_back.is_none().then_some((role, true)));
+        let urgency = if progress.released.has_tokens { Urgency::Failover } else { Urgency::Start };
+        let best = self.best(&mut choices, urgency);
+        let catch_up_ms = best.as_ref().map_or(f32::INFINITY, |it| choices.planner().catch_up_ms(it));
+        if let Some(until) = situation.expected_back.filter(|_| catch_up_ms > to_ms(NOTABLE_PAUSE)) {
+            return Finding::Wait(until);
+        }
+        let is_hopeless = self.search.is_hopeless(&choices, best.as_ref());
+        match best.filter(|_| !is_hopeless) {
+            best @ Some(_) if best == choices.path_of(&context.replicas.witnesses) => Finding::Keep,
+            Some(best) => {
+                Finding::Chain(Plan { witnesses: choices.hops(&best), class: Class::Repair, catch_up_ms })
+            }
+            None => match self.search.lack(&choices, is_hopeless) {
+                Decision::Lack(blocks, shortage) => {
+                    Finding::Lack(shortage.unwrap_or(Shortage { blocks, is_full: false, lacks_room: false }))
+                }
+                _ => unreachable!("it says what is lacking"),
+            },
+        }
+    }
+
+    /// Witnesses that are cut wherever the hops are, as far as there is room for them.
+    fn recut(&self) -> Finding {
+        let Search { shared, context, .. } = self.search;
+        let is_cut = |it: &Hop| cuts::is_within_a_hop(self.hops, it.span);
+        if context.replicas.witnesses.iter().all(is_cut) {
+            return Finding::Keep;
+        }
+        let mut choices = self.choices((!shared.lag.is_busy()).then_some((Role::Standby, false)));
+        choices.make_last_resorts(|it| !cuts::is_within_a_hop(self.hops, it.span));
+        self.best(&mut choices, Urgency::Migration).map_or(Finding::Keep, |best| {
+            Finding::Chain(Plan {
+                witnesses: choices.hops(&best),
+                class: Class::Background,
+                catch_up_ms: 0.0,
+            })
+        })
+    }
+
+    /// The pipeline's own replicas, and the holders that may have room for one in a role: see [`Choices::add_holders`].
+    fn choices(&self, holders: Option<(Role, bool)>) -> Choices<'a> {
+        let Search { now, shared, progress, context, .. } = self.search;
+        let mut choices = Choices::new(now, shared, progress, context);
+        if let Some((role, even_if_full)) = holders {
+            choices.add_holders(context.blocks, role, even_if_full);
+        }
+        choices.narrow_to_witnesses(self.hops);
+        if let Some((blocks, peers)) = self.disputed {
+            peers.iter().for_each(|&peer| choices.leave_out_blocks(peer, *blocks));
+        }
+        choices
+    }
+
+    /// The cheapest chain that leaves no peer on every way.
+    fn best(&self, choices: &mut Choices<'_>, urgency: Urgency) -> Option<Path> {
+        let replicas = self.search.context.replicas;
+        loop {
+            let current = choices.path_of(&replicas.next_witnesses).or(choices.path_of(&replicas.witnesses));
+            let current = current.filter(|it| self.unfit(choices, it).is_none());
+            let best = choices.planner().chain(urgency, current.as_ref())?;
+            let Some(unfit) = self.unfit(choices, &best) else { return Some(best) };
+            choices.leave_out_blocks(unfit.peer, unfit.span);
+        }
+    }
+
+    fn unfit(&self, choices: &Choices<'_>, path: &Path) -> Option<Hop> {
+        let hop = |it: Chosen| Hop { epoch: 0, peer: it.advert.contact.id, span: it.span };
+        cuts::vouching_for_itself(self.hops, &Vec::from_iter(choices.hops(path).into_iter().map(hop)))
+    }
+}
