@@ -6,7 +6,7 @@ use super::replicas::Hop;
 use crate::activation_log::ActivationLog;
 use crate::client::progress::Progress;
 use crate::client::shared::Shared;
-use crate::{NodeId, Span, Time};
+use crate::{NodeId, RunningHash, Span, Time};
 
 pub(in crate::client) enum Outcome {
     Open,
@@ -17,7 +17,13 @@ pub(in crate::client) enum Outcome {
 
 impl Pipeline {
     /// Judges the first position that the user lacks, and acts on a dispute as far as that leaves the route alone.
-    pub fn confirm(&mut self, now: Time, shared: &mut Shared, position: u32, ends: [u64; 2]) -> Outcome {
+    pub fn confirm(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        position: u32,
+        ends: [RunningHash; 2],
+    ) -> Outcome {
         let (barred, closed) = match self.ledger.confirm(position, self.blocks.end, ends) {
             Verdict::Open => return Outcome::Open,
             Verdict::Confirmed => {
