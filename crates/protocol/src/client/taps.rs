@@ -35,8 +35,13 @@ impl Request {
     ) -> Option<GenerateError> {
         let blocks = Span::new(0, self.tap.filter(|_| !self.earlier_taps.is_empty())?);
         // A sole holder records for every chain.
-        let copies =
-            |boundary: u16| if shared_blocks.iter().any(|it| it.contains(boundary - 1)) { shared.copies_on_sole_holder(chains) } else { 1 };
+        let copies = |boundary: u16| {
+            if shared_blocks.iter().any(|it| it.contains(boundary - 1)) {
+                shared.copies_on_sole_holder(chains)
+            } else {
+                1
+            }
+        };
         let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).map(copies).sum());
         let membership = shared.discovery.membership();
         let fits = |peer| membership.advert(peer).is_some_and(|it| needed(it.span) <= it.cache_positions);

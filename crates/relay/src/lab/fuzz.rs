@@ -30,7 +30,7 @@ pub struct Args {
     /// In every seed, have all sessions verified, and add peers that lie [default: in a quarter]
     #[arg(long)]
     liars: bool,
-    /// As --liars, and some peers also lie about their `taps`, `copies` or `alarms`
+    /// As --liars, and some peers also lie about their `taps`, `copies` or `alarms`, or one about its rows and `receipts`
     #[arg(long, value_name = "WHAT", conflicts_with = "where_possible")]
     forge: Option<fuzz::Forgery>,
     /// Have verified sessions go on where a block has no second holder, as in a public swarm

@@ -28,7 +28,6 @@ impl Pipeline {
     /// Enters what a replica says of its work, from the position `start` on. The hashes of its `recorded` boundaries are the last position's.
     pub(super) fn on_receipts(
         &mut self,
-        now: Time,
         progress: &Progress<'_>,
         epoch: u32,
         start: u32,
@@ -41,14 +40,16 @@ impl Pipeline {
             return;
         }
         let end = start.saturating_add(hashes.len() as u32).min(self.ledger.end());
-        let inner = progress.request.recorded(span).zip(recorded.iter().copied()).filter(|it| it.0 < span.end);
+        let inner =
+            progress.request.recorded(span).zip(recorded.iter().copied()).filter(|it| it.0 < span.end);
         let inner = Vec::from_iter(inner);
         for (position, &[input, output]) in (start..end).zip(hashes) {
-            let points = [(span.start, input)].into_iter().chain(inner.iter().copied()).chain([(span.end, output)]);
+            let points =
+                [(span.start, input)].into_iter().chain(inner.iter().copied()).chain([(span.end, output)]);
             self.ledger.add(position, peer, epoch, &SmallVec::<[_; 2]>::from_iter(points));
         }
         if start <= replica.receipted.max(progress.released.position) && end > replica.receipted {
-            (replica.receipted, replica.progressed) = (end, now);
+            replica.receipted = end;
         }
     }
 
@@ -75,7 +76,8 @@ impl Pipeline {
         for (span, epoch) in in_order {
             let replica = self.replicas.get(epoch).expect("just seen");
             let peer = replica.peer();
-            let has_read_one = span.start > 0 && replica.last_source().is_some_and(|it| doubted.contains(&it));
+            let has_read_one =
+                span.start > 0 && replica.last_source().is_some_and(|it| doubted.contains(&it));
             if are_spoilt(peer, span) || has_read_one && !self.ledger.links(peer, span, tokens) {
                 doubted.extend((!self.ledger.vouches_for(peer, span)).then_some(epoch));
                 self.ledger.strike(|other, blocks| other == peer && span.covers(blocks));

@@ -65,7 +65,8 @@ impl Shared {
             }
         }
         for block in shared_blocks.iter().flat_map(|span| span.indices()) {
-            caches[block] = vec![caches[block].iter().max()? / self.copies_on_sole_holder(count as u32); count];
+            caches[block] =
+                vec![caches[block].iter().max()? / self.copies_on_sole_holder(count as u32); count];
         }
         let nth_largest = |caches: &mut Vec<u32>| {
             let nth = caches.len().checked_sub(count)?;

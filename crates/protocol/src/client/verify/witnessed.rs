@@ -54,7 +54,8 @@ impl Verifier {
 
     /// Whether the route has changed since the last call, and may be shown.
     pub fn take_rerouted(&mut self) -> bool {
-        self.audit.as_ref().is_some_and(|it| !it.awaits_census()) && std::mem::take(&mut self.lead_mut().is_rerouted)
+        self.audit.as_ref().is_some_and(|it| !it.awaits_census())
+            && std::mem::take(&mut self.lead_mut().is_rerouted)
     }
 
     pub(super) fn audit_in<'a>(

@@ -86,7 +86,8 @@ impl Ledger {
         let most = MOST_RECEIPTS * usize::from(self.blocks);
         let Some(sheet) = self.sheet_mut(position).filter(|it| !it.epochs.contains(&epoch)) else { return };
         for (&(start, input), &(end, output)) in points.iter().zip(&points[1..]) {
-            sheet.add(epoch, Receipt { peer, span: Span::new(start, end), input, output, trust: Trust::None });
+            sheet
+                .add(epoch, Receipt { peer, span: Span::new(start, end), input, output, trust: Trust::None });
         }
         while sheet.receipts.len() > most {
             let earliest = sheet.epochs.iter().copied().min();
@@ -120,7 +121,11 @@ impl Ledger {
         last.sheet.trust(sole, &last.rests_on);
         match ways::judge(&last.sheet.receipts, last.tokens, &last.rows) {
             Verdict::Confirmed => {
-                *last = Confirmed::new(std::mem::take(&mut last.sheet), last.tokens, std::mem::take(&mut last.rows));
+                *last = Confirmed::new(
+                    std::mem::take(&mut last.sheet),
+                    last.tokens,
+                    std::mem::take(&mut last.rows),
+                );
                 Verdict::Confirmed
             }
             Verdict::Open => {
@@ -151,7 +156,9 @@ impl Ledger {
 
     /// Whether a way leads to the inputs that a replica says it has had, at the first position that is kept.
     pub fn links(&self, peer: NodeId, span: Span, tokens: RunningHash) -> bool {
-        let Some(sheet) = self.last.as_ref().map(|it| &it.sheet).or(self.waiting.front()) else { return false };
+        let Some(sheet) = self.last.as_ref().map(|it| &it.sheet).or(self.waiting.front()) else {
+            return false;
+        };
         let ways = Ways::new(&sheet.receipts, tokens, |_| true);
         let mut own = sheet.receipts.iter().filter(|it| it.peer == peer && it.span.start == span.start);
         own.any(|it| ways.lead_to((span.start, it.input)))

@@ -35,7 +35,8 @@ fn cuts() -> impl Iterator<Item = Vec<Span>> + Clone {
 
 /// Honest peers for these `chains`, but for the slots whose bits are set in one of the `liars`.
 fn slots(chains: &[&[Span]], liars: &[u32]) -> Vec<Slot> {
-    let spans = chains.iter().enumerate().flat_map(|(chain, spans)| spans.iter().map(move |&span| (chain, span)));
+    let spans =
+        chains.iter().enumerate().flat_map(|(chain, spans)| spans.iter().map(move |&span| (chain, span)));
     let peer = |index: u8| liars.iter().position(|bits| bits >> index & 1 == 1).map_or(index, |it| LIARS[it]);
     spans.zip(0..).map(|((chain, span), index)| Slot { chain, span, peer: peer(index) }).collect()
 }
@@ -49,13 +50,16 @@ fn for_each_run(slots: &[Slot], reads_hops: bool, mut visit: impl FnMut(Run)) {
         ending.min_by_key(|&index| (slots[index].chain != wanted, slots[index].chain != it.chain))
     };
     // The client is the last reader.
-    let sources = Vec::from_iter(slots.iter().map(source).chain([slots.iter().rposition(|it| it.chain == 0)]));
+    let sources =
+        Vec::from_iter(slots.iter().map(source).chain([slots.iter().rposition(|it| it.chain == 0)]));
     let lied_to = Vec::from_iter((0..sources.len()).filter(|&reader| sources[reader].is_some_and(lies)));
     let choices = |index| if lies(index) { 5 } else { 2 };
     for sent in 0..1_u128 << lied_to.len() {
         let given = |reader| {
             let mut upstream = std::iter::successors(Some(reader), |&it| sources[it]);
-            upstream.find_map(|it| lied_to.iter().position(|&other| other == it)).map_or(TRUE, |it| RunningHash(sent >> it & 1))
+            upstream
+                .find_map(|it| lied_to.iter().position(|&other| other == it))
+                .map_or(TRUE, |it| RunningHash(sent >> it & 1))
         };
         let given = Vec::from_iter((0..sources.len()).map(given));
         for mut claims in 0..(0..slots.len()).map(choices).product() {
@@ -64,8 +68,15 @@ fn for_each_run(slots: &[Slot], reads_hops: bool, mut visit: impl FnMut(Run)) {
                 let claim: u128 = claims % choices(index);
                 claims /= choices(index);
                 let Some(claim) = claim.checked_sub(1) else { continue };
-                let [input, output] = if lies(index) { [claim >> 1, claim & 1].map(RunningHash) } else { [given[index]; 2] };
-                receipts.push(Receipt { peer: id(slot.peer), span: slot.span, input, output, trust: Trust::None });
+                let [input, output] =
+                    if lies(index) { [claim >> 1, claim & 1].map(RunningHash) } else { [given[index]; 2] };
+                receipts.push(Receipt {
+                    peer: id(slot.peer),
+                    span: slot.span,
+                    input,
+                    output,
+                    trust: Trust::None,
+                });
             }
             receipts.sort_by_key(|it| it.span.start);
             visit(Run { receipts, row: given[slots.len()] });
@@ -81,9 +92,12 @@ impl Run {
 
 /// Calls `visit` with the slots of every cut of a route and its witnesses, with one liar in up to four of them.
 fn for_each_placing(mut visit: impl FnMut(&[Slot], bool)) {
-    for (route, witnesses) in cuts().flat_map(|route| cuts().map(move |witnesses| (route.clone(), witnesses))) {
+    for (route, witnesses) in cuts().flat_map(|route| cuts().map(move |witnesses| (route.clone(), witnesses)))
+    {
         for liar in (1..1_u32 << (route.len() + witnesses.len())).filter(|it| it.count_ones() <= 4) {
-            [true, false].into_iter().for_each(|reads_hops| visit(&slots(&[&route, &witnesses], &[liar]), reads_hops));
+            [true, false]
+                .into_iter()
+                .for_each(|reads_hops| visit(&slots(&[&route, &witnesses], &[liar]), reads_hops));
         }
     }
 }
@@ -151,7 +165,8 @@ fn sole_in_front(peer: u8) -> SoleHolders {
 #[test]
 fn a_third_holder_decides_a_split_and_only_the_hop_that_lied_is_outvoted() {
     let (none, blocks) = (SoleHolders::default(), FRONT);
-    let mut ledger = ledger(&[(1, [0, 1], [0, 7]), (2, [1, 3], [7, 8]), (3, [0, 1], [0, 0]), (4, [1, 3], [0, 0])]);
+    let mut ledger =
+        ledger(&[(1, [0, 1], [0, 7]), (2, [1, 3], [7, 8]), (3, [0, 1], [0, 0]), (4, [1, 3], [0, 0])]);
     assert_eq!(ledger.judge_next(&none, TRUE, &[]), Verdict::Split { blocks, peers: vec![id(1), id(3)] });
     add(&mut ledger, (5, [0, 1], [0, 0]));
     assert_eq!(ledger.judge_next(&none, TRUE, &[]), Verdict::Outvoted { blocks, peers: vec![id(1)] });

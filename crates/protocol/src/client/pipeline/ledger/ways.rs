@@ -81,12 +81,15 @@ fn decide(linked: &[Receipt], tokens: RunningHash, fork: u16) -> Verdict {
     peers.sort_unstable();
     peers.dedup();
 
-    let is_alone = |it: &Receipt| linked.iter().all(|other| other.peer == it.peer || !other.span.overlaps(it.span));
-    let ways = Ways::new(linked, tokens, |it| it.trust == Trust::Proven || it.trust == Trust::Sole && is_alone(it));
+    let is_alone =
+        |it: &Receipt| linked.iter().all(|other| other.peer == it.peer || !other.span.overlaps(it.span));
+    let ways =
+        Ways::new(linked, tokens, |it| it.trust == Trust::Proven || it.trust == Trust::Sole && is_alone(it));
     // A further holder may end elsewhere than those that differ, and then decides further on.
-    let outvoted = ways.0.iter().filter(|it| ways.contradicts(it.point)).map(|lost| {
-        Vec::from_iter(peers.iter().copied().filter(|peer| lost.on_every_way.contains(&peer)))
-    });
+    let outvoted =
+        ways.0.iter().filter(|it| ways.contradicts(it.point)).map(|lost| {
+            Vec::from_iter(peers.iter().copied().filter(|peer| lost.on_every_way.contains(&peer)))
+        });
     match outvoted.filter(|it| !it.is_empty()).min_by_key(Vec::len) {
         Some(peers) => Verdict::Outvoted { blocks, peers },
         None => Verdict::Split { blocks, peers },
@@ -103,7 +106,11 @@ struct Reached<'a> {
 
 impl<'a> Ways<'a> {
     /// A receipt that `is_trusted` counts as nobody's.
-    pub fn new(receipts: &'a [Receipt], tokens: RunningHash, is_trusted: impl Fn(&Receipt) -> bool) -> Ways<'a> {
+    pub fn new(
+        receipts: &'a [Receipt],
+        tokens: RunningHash,
+        is_trusted: impl Fn(&Receipt) -> bool,
+    ) -> Ways<'a> {
         let mut ways = Ways(SmallVec::new());
         ways.0.push(Reached { point: (0, tokens), on_every_way: SmallVec::new() });
         for receipt in receipts {
@@ -143,6 +150,9 @@ impl<'a> Ways<'a> {
     /// The boundaries that are reached with several hashes.
     fn forks(&self) -> impl Iterator<Item = u16> {
         let boundaries = || self.0.iter().map(|it| it.point.0);
-        boundaries().enumerate().filter(move |&(index, at)| boundaries().take(index).any(|it| it == at)).map(|it| it.1)
+        boundaries()
+            .enumerate()
+            .filter(move |&(index, at)| boundaries().take(index).any(|it| it == at))
+            .map(|it| it.1)
     }
 }

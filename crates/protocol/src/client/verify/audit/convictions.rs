@@ -20,12 +20,15 @@ impl Audit {
         }
         let reputation = &scene.shared.reputation;
         let let_off = Vec::from_iter(self.liars.extract_if(|&peer, _| !reputation.is_convicted(peer)));
-        let is_news = |peer: &NodeId| self.liars.get(peer).is_none_or(|&had_a_part| !had_a_part && caught.contains(peer));
+        let is_news = |peer: &NodeId| {
+            self.liars.get(peer).is_none_or(|&had_a_part| !had_a_part && caught.contains(peer))
+        };
         let convicted = Vec::from_iter(reputation.convicted().filter(is_news));
         if let_off.is_empty() && convicted.is_empty() {
             return false;
         }
-        let pardoned = Vec::from_iter(let_off.into_iter().filter_map(|(peer, had_a_part)| had_a_part.then_some(peer)));
+        let pardoned =
+            Vec::from_iter(let_off.into_iter().filter_map(|(peer, had_a_part)| had_a_part.then_some(peer)));
         self.discredited.extend(&pardoned);
         let mut is_spoilt = false;
         for liar in convicted {
@@ -49,8 +52,9 @@ impl Audit {
     /// True if it may have spoilt the held tokens.
     fn drop_liar(&mut self, scene: &mut Scene<'_>, liar: NodeId, is_caught: bool) -> bool {
         let pipeline = &*scene.pipeline;
-        let has_computed = |it: &Replica| it.purpose == Purpose::Route || it.is_witness && it.has_rows();
-        let is_spoilt = pipeline.ledger.names(liar) || pipeline.replicas().any(|it| it.peer() == liar && has_computed(it));
+        let has_computed = |it: &Replica| it.purpose == Purpose::Route || it.is_witness() && it.has_rows();
+        let is_spoilt = pipeline.ledger.names(liar)
+            || pipeline.replicas().any(|it| it.peer() == liar && has_computed(it));
         let has_a_part = is_caught || is_spoilt || pipeline.replicas().any(|it| it.peer() == liar);
         self.liars.insert(liar, has_a_part);
         if !has_a_part {

@@ -57,7 +57,11 @@ struct Finding {
 
 impl Audit {
     /// Acts on a verdict against the last position that the user has had.
-    pub(super) fn on_delivered(&mut self, scene: &mut Scene<'_>, verdict: Verdict) -> Result<Ruling, GenerateError> {
+    pub(super) fn on_delivered(
+        &mut self,
+        scene: &mut Scene<'_>,
+        verdict: Verdict,
+    ) -> Result<Ruling, GenerateError> {
         let ledger = &scene.pipeline.ledger;
         let unchecked = |blocks: Span, peers: &[NodeId]| {
             ledger.rests_on().iter().copied().find(|hop| hop.1.overlaps(blocks) && peers.contains(&hop.0))
@@ -93,10 +97,17 @@ impl Audit {
     }
 
     /// Acts on any other. It `is_deep` if it concerns a position that no replica would go back before.
-    pub(super) fn on_unconfirmed(&mut self, scene: &mut Scene<'_>, verdict: Verdict, is_deep: bool) -> Ruling {
+    pub(super) fn on_unconfirmed(
+        &mut self,
+        scene: &mut Scene<'_>,
+        verdict: Verdict,
+        is_deep: bool,
+    ) -> Ruling {
         let finding = match verdict {
             Verdict::Outvoted { blocks, peers } => return self.on_outvoted(scene, blocks, &peers),
-            Verdict::Split { blocks, peers } => Finding { blocks, peers, is_split: true, spoilt: None, is_deep },
+            Verdict::Split { blocks, peers } => {
+                Finding { blocks, peers, is_split: true, spoilt: None, is_deep }
+            }
             Verdict::Misfed { boundary: 0, .. } if !is_deep && scene.pipeline.forbid_ring() => {
                 return self.take_back(scene);
             }
@@ -107,7 +118,7 @@ impl Audit {
                     misfeeding(scene, boundary, reader.map(|hop| (hop.peer, hop.span)), is_deep)
                 }
                 None => {
-                    self.leave_mute_hops(scene);
+                    self.leave_mute_hop(scene);
                     return Ruling::Wait;
                 }
             },
@@ -131,7 +142,8 @@ impl Audit {
 
     /// Ends the dispute if one of the `liars` is a party to it, and gives its other parties.
     pub(super) fn decide_against(&mut self, scene: &mut Scene<'_>, liars: &[NodeId]) -> Vec<NodeId> {
-        let parties = self.dispute.iter().flat_map(|it| &it.peers).chain(self.question.iter().flat_map(|it| &it.peers));
+        let parties =
+            self.dispute.iter().flat_map(|it| &it.peers).chain(self.question.iter().flat_map(|it| &it.peers));
         let mut others = Vec::from_iter(parties.copied());
         if !others.iter().any(|peer| liars.contains(peer)) {
             return Vec::new();
@@ -149,7 +161,8 @@ impl Audit {
         shared.census.invalidate();
         self.distrusted.extend(peers);
         for &peer in peers {
-            let is_alone = |block| [self.sole().of(block), shared.census.sole_holder(block)].contains(&Some(peer));
+            let is_alone =
+                |block| [self.sole().of(block), shared.census.sole_holder(block)].contains(&Some(peer));
             let all = Span::new(0, shared.config.model.blocks);
             let alone = SoleHolders::new(all, |block| is_alone(block).then_some(peer));
             let held_alone = Vec::from_iter(alone.iter().map(|(_, span)| span));
@@ -190,14 +203,15 @@ impl Audit {
         self.discredited.extend(peers);
         self.strikes.add_proven(peers);
         let barred = self.bar(scene);
-        let are_spoilt = |peer, span: Span| barred.contains(&peer) || peers.contains(&peer) && span.overlaps(blocks);
+        let are_spoilt =
+            |peer, span: Span| barred.contains(&peer) || peers.contains(&peer) && span.overlaps(blocks);
         scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, are_spoilt);
         self.take_back(scene)
     }
 
     /// Waits for a third replica if one is at work. Otherwise the parties compute again: at once if that is worth a try, or else after a rest.
     fn contest(&mut self, scene: &mut Scene<'_>, finding: Finding) -> Ruling {
-        let (now, Finding { blocks, ref peers, .. }) = (scene.now, finding);
+        let (now, blocks, peers) = (scene.now, finding.blocks, &finding.peers);
         if self.dispute.as_ref().is_none_or(|it| it.is_retried || it.peers != *peers) {
             self.open_dispute(scene, &finding);
         }
@@ -233,39 +247,47 @@ impl Audit {
         let (now, &Finding { blocks, ref peers, is_split, .. }) = (scene.now, finding);
         tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, is_split, "a dispute");
         let known = self.dispute.take().filter(|it| !it.is_retried).map(|it| it.peers).unwrap_or_default();
-        let is_first = self.strikes.add(&Vec::from_iter(peers.iter().copied().filter(|it| !known.contains(it))));
+        let is_first =
+            self.strikes.add(&Vec::from_iter(peers.iter().copied().filter(|it| !known.contains(it))));
         self.note_parties(scene, peers);
         self.test.repeat(now);
         self.test_at = now;
         scene.pipeline.set_disputants(now, is_split.then(|| (blocks, peers.clone())));
-        self.dispute =
-            Some(Dispute { blocks, peers: peers.clone(), since: now, is_first, is_retried: false, next_look: now });
+        self.dispute = Some(Dispute {
+            blocks,
+            peers: peers.clone(),
+            since: now,
+            is_first,
+            is_retried: false,
+            next_look: now,
+        });
     }
 
-    /// Does without the hops that have passed a row on, answer their specs, and send no receipt for it.
-    fn leave_mute_hops(&mut self, scene: &mut Scene<'_>) {
-        let (now, position) = (scene.now, scene.progress.released.position);
-        let Some(since) = scene.progress.released.waiting_since.filter(|&at| now - at >= LONGEST_STUCK_HOP) else {
-            return;
-        };
-        let detector = &scene.shared.detector;
+    /// Does without a hop that has passed a row on, and for some time has answered its specs and sent no receipt for it.
+    fn leave_mute_hop(&mut self, scene: &mut Scene<'_>) {
+        let (now, released, detector) = (scene.now, scene.progress.released, &scene.shared.detector);
         let is_mute = |it: &&Replica| {
-            let due = since.max(it.progressed) + LONGEST_STUCK_HOP;
             it.purpose == Purpose::Route
-                && it.receipted <= position
-                && it.progress(scene.progress.length()).1 > position
-                && detector.last_answer(it.peer()).is_some_and(|at| at >= due)
+                && it.receipted <= released.position
+                && it.progress(scene.progress.length()).1 > released.position
                 && !detector.is_suspect(it.peer())
         };
-        let mute = Vec::from_iter(scene.pipeline.replicas().filter(is_mute).map(Replica::peer));
-        if mute.is_empty() {
+        let is_late = released.waiting_since.is_some_and(|since| now - since >= PARTITION_PERIOD);
+        let mute =
+            is_late.then(|| scene.pipeline.replicas().filter(is_mute).min_by_key(|it| it.span)).flatten();
+        let earlier = self.mute.take();
+        let Some((epoch, peer)) = mute.map(|it| (it.id.epoch, it.peer())) else { return };
+        let since = earlier.filter(|it| it.0 == epoch).map_or(now, |it| it.1);
+        if detector.last_answer(peer).is_none_or(|at| at < since + LONGEST_STUCK_HOP) {
+            self.mute = Some((epoch, since));
             return;
         }
-        tracing::debug!(session = scene.progress.id.0, ?mute, "these hops send no receipts");
-        self.strikes.add_proven(&mute);
+        tracing::debug!(session = scene.progress.id.0, ?peer, "a hop sends no receipts");
+        self.strikes.add_proven(&[peer]);
         let barred = self.bar(scene);
-        let is_left = |peer, _| mute.contains(&peer) || barred.contains(&peer);
-        scene.pipeline.close_spoilt(now, scene.shared, scene.progress, is_left);
+        scene
+            .pipeline
+            .close_spoilt(now, scene.shared, scene.progress, |it, _| it == peer || barred.contains(&it));
     }
 }
 
@@ -278,7 +300,12 @@ fn misfeeding(scene: &Scene<'_>, boundary: u16, reader: Option<(NodeId, Span)>, 
             let epoch = reader.and_then(|it| it.last_source().or(it.source()));
             replicas().find(|it| Some(it.id.epoch) == epoch).map(|it| (it.peer(), it.span))
         }
-        None => scene.pipeline.route().iter().find(|it| it.span.contains(boundary - 1)).map(|it| (it.peer, it.span)),
+        None => scene
+            .pipeline
+            .route()
+            .iter()
+            .find(|it| it.span.contains(boundary - 1))
+            .map(|it| (it.peer, it.span)),
     };
     let parties = || source.into_iter().chain(reader);
     let mut peers = Vec::from_iter(parties().map(|it| it.0));
@@ -290,7 +317,9 @@ fn misfeeding(scene: &Scene<'_>, boundary: u16, reader: Option<(NodeId, Span)>, 
 /// Whether replicas on other peers than these are at work on all the disputed `blocks`.
 fn has_third(scene: &Scene<'_>, blocks: Span, peers: &[NodeId]) -> bool {
     let is_third = |it: &&Replica| {
-        (it.is_witness || it.is_active()) && !peers.contains(&it.peer()) && !scene.shared.detector.is_suspect(it.peer())
+        (it.is_witness() || it.is_active())
+            && !peers.contains(&it.peer())
+            && !scene.shared.detector.is_suspect(it.peer())
     };
     holes(blocks, scene.pipeline.replicas().filter(is_third).map(|it| it.span)).is_empty()
 }

@@ -15,7 +15,8 @@ impl Audit {
     /// The first blocks that have a holder, and need one more that the session may use: as a hop, as a witness, or to decide a dispute.
     pub fn missing_holder(&self, shared: &Shared, pipeline: &Pipeline) -> Option<Span> {
         let disputed = self.disputed_blocks();
-        let needed = |block| self.needed(block).max(3 * usize::from(disputed.is_some_and(|it| it.contains(block))));
+        let needed =
+            |block| self.needed(block).max(3 * usize::from(disputed.is_some_and(|it| it.contains(block))));
         let serves = |it: &&Replica| it.is_granted() && !shared.detector.is_suspect(it.peer());
         let own = || pipeline.replicas().filter(serves).map(|it| (it.peer(), it.span));
         let doubtful = short_of(pipeline.blocks(), own(), needed).into_iter().reduce(Span::hull)?;
@@ -35,11 +36,18 @@ impl Audit {
     }
 
     /// Whether only a few peers have said that they are full, and the session could do without them.
-    pub fn has_untried_holders(&self, now: Time, shared: &Shared, pipeline: &Pipeline, positions: u32) -> bool {
+    pub fn has_untried_holders(
+        &self,
+        now: Time,
+        shared: &Shared,
+        pipeline: &Pipeline,
+        positions: u32,
+    ) -> bool {
         let mut refusers = Vec::from_iter(pipeline.full_peers(now));
         refusers.sort_unstable();
         refusers.dedup();
-        let others = known_holders(shared, pipeline.blocks(), positions).filter(|it| !refusers.contains(&it.0));
+        let others =
+            known_holders(shared, pipeline.blocks(), positions).filter(|it| !refusers.contains(&it.0));
         refusers.len() <= MOST_DOUBTED_REFUSERS
             && short_of(pipeline.blocks(), others, |block| self.needed(block)).is_empty()
     }
@@ -82,6 +90,7 @@ impl Audit {
             relieved: sole.relieved().filter(|it| may_serve(it.0)).collect(),
             heirs: self.unverified.heirs.iter().collect(),
             spares: Vec::new(),
+            is_cut_where_reserved: true,
         };
         scene.pipeline.replan_by(scene.now);
         scene.pipeline.reconsider_witnesses(scene.now);
@@ -90,7 +99,8 @@ impl Audit {
 
     /// Whether a peer's blocks have enough holders without it and some others. None have where the session has been `refused`.
     fn can_spare(&self, scene: &Scene<'_>, refused: Option<Span>) -> impl Fn(NodeId, &[NodeId]) -> bool {
-        let (all, blocks) = (holders(scene.shared, scene.progress.expected_length()), scene.pipeline.blocks());
+        let (all, blocks) =
+            (holders(scene.shared, scene.progress.expected_length()), scene.pipeline.blocks());
         let all = Vec::from_iter(all.filter(|it| !self.liars.contains_key(&it.0)));
         move |peer, gone| {
             let Some(&(_, span)) = all.iter().find(|it| it.0 == peer) else { return !self.sole().has(peer) };
@@ -112,7 +122,11 @@ impl Audit {
 }
 
 /// Those of `blocks` that fewer peers than are `needed`, which is three at most, have among these `holders`.
-fn short_of(blocks: Span, holders: impl Iterator<Item = (NodeId, Span)>, needed: impl Fn(u16) -> usize) -> Vec<Span> {
+fn short_of(
+    blocks: Span,
+    holders: impl Iterator<Item = (NodeId, Span)>,
+    needed: impl Fn(u16) -> usize,
+) -> Vec<Span> {
     let mut peers = vec![SmallVec::<[u64; 3]>::new(); blocks.end.into()];
     for (peer, span) in holders {
         for found in span.intersect(blocks).blocks().map(usize::from) {

@@ -39,6 +39,8 @@ pub(super) struct Audit {
     rematches: Rematches,
     /// When held tokens were last taken back.
     taken_back_at: Option<Time>,
+    /// The first hop that owes a receipt for a row that it has passed on, by its epoch, and since when.
+    mute: Option<(u32, Time)>,
     strikes: Strikes,
     /// The peers that its client has convicted, and whether each has had a part in this session.
     liars: FxHashMap<NodeId, bool>,
@@ -82,6 +84,7 @@ impl Audit {
             question: None,
             rematches: Rematches::default(),
             taken_back_at: None,
+            mute: None,
             strikes: Strikes::default(),
             liars: FxHashMap::default(),
             discredited: FxHashSet::default(),
@@ -129,9 +132,12 @@ impl Audit {
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, pipeline: &Pipeline, error: GenerateError) -> GenerateError {
         let lack = || self.missing_holder(shared, pipeline).map(|blocks| GenerateError::NoWitness { blocks });
-        let dispute = || self.disputed_blocks().map(|blocks| GenerateError::Contradiction { boundary: blocks.end });
+        let dispute =
+            || self.disputed_blocks().map(|blocks| GenerateError::Contradiction { boundary: blocks.end });
         match error {
-            GenerateError::Busy { .. } => self.objection(shared, pipeline).or_else(lack).or_else(dispute).unwrap_or(error),
+            GenerateError::Busy { .. } => {
+                self.objection(shared, pipeline).or_else(lack).or_else(dispute).unwrap_or(error)
+            }
             error => error,
         }
     }
@@ -139,8 +145,11 @@ impl Audit {
     /// Why the answer must not end normally, if so.
     pub fn objection(&self, shared: &Shared, pipeline: &Pipeline) -> Option<GenerateError> {
         let is_convicted = pipeline.ledger.rests_on().iter().any(|hop| shared.reputation.is_convicted(hop.0));
-        let contradicted = || self.question.as_ref().map(|it| GenerateError::Contradicted { blocks: it.blocks });
-        (is_convicted || pipeline.ledger.is_shaken()).then_some(GenerateError::Disproved).or_else(contradicted)
+        let contradicted =
+            || self.question.as_ref().map(|it| GenerateError::Contradicted { blocks: it.blocks });
+        (is_convicted || pipeline.ledger.is_shaken())
+            .then_some(GenerateError::Disproved)
+            .or_else(contradicted)
     }
 
     pub fn on_answers(&mut self, now: Time, from: NodeId, asked: Time, first: u16, hashes: &[u64]) {
@@ -149,7 +158,12 @@ impl Audit {
     }
 
     /// Rules on the first position that the user lacks, whose `rows` the client may have. Nothing is taken back unless it `may_act`.
-    pub fn review(&mut self, scene: &mut Scene<'_>, rows: &[Point], may_act: bool) -> Result<Ruling, GenerateError> {
+    pub fn review(
+        &mut self,
+        scene: &mut Scene<'_>,
+        rows: &[Point],
+        may_act: bool,
+    ) -> Result<Ruling, GenerateError> {
         if !may_act && self.has_new_convictions(scene.shared) {
             return Ok(Ruling::Wait);
         }
@@ -189,22 +203,29 @@ impl Audit {
         if let Some(error) = self.gives_up_on_a_liar(scene) {
             return Err(error);
         }
-        let is_uneasy = self.is_in_dispute() || self.lacks_holders() || self.unverified.unsure_since.is_some();
+        let is_uneasy =
+            self.is_in_dispute() || self.lacks_holders() || self.unverified.unsure_since.is_some();
         Ok(if is_uneasy { self.count_at } else { now + LEASE })
     }
 
     /// Sets the known-answer test to the peers that have its replicas, unless they are all sole holders and there has been no dispute.
     pub fn set_test(&mut self, scene: &mut Scene<'_>) -> Option<Time> {
         let (sole, pipeline) = (&self.unverified.sole, &*scene.pipeline);
-        let is_alone = || pipeline.replicas().all(|it| !it.is_witness && (!it.is_active() || sole.has(it.peer())));
+        let is_alone =
+            || pipeline.replicas().all(|it| !it.is_witness() && (!it.is_active() || sole.has(it.peer())));
         if !sole.is_empty() && self.distrusted.is_empty() && !self.is_in_dispute() && is_alone() {
             return None;
         }
         if scene.now >= self.test_at {
             let membership = scene.shared.discovery.membership();
-            let parties = self.dispute.iter().flat_map(|it| &it.peers).chain(self.question.iter().flat_map(|it| &it.peers));
+            let parties = self
+                .dispute
+                .iter()
+                .flat_map(|it| &it.peers)
+                .chain(self.question.iter().flat_map(|it| &it.peers));
             let parties = Vec::from_iter(parties.filter_map(|&peer| membership.advert(peer).cloned()));
-            let adverts = pipeline.replicas().filter(|it| it.is_granted()).map(|it| &it.advert).chain(&parties);
+            let adverts =
+                pipeline.replicas().filter(|it| it.is_granted()).map(|it| &it.advert).chain(&parties);
             self.test_at = self.test.ask(scene.now, scene.shared, adverts.map(|it| &**it));
         }
         Some(self.test_at)
@@ -224,7 +245,7 @@ impl Audit {
 
     fn on_confirmed(&mut self, scene: &mut Scene<'_>) {
         self.end_dispute(scene);
-        self.rematches = Rematches::default();
+        (self.rematches, self.mute) = (Rematches::default(), None);
         let reputation = &mut scene.shared.reputation;
         if !(self.disputants.is_empty() && reputation.disputants.is_empty()) {
             let checked = Vec::from_iter(scene.pipeline.ledger.checked_peers());

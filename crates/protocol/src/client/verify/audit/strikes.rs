@@ -71,7 +71,8 @@ impl Strikes {
     fn add_weighted(&mut self, peers: &[NodeId], weight: u32) {
         peers.iter().for_each(|&peer| *self.counts.entry(peer).or_default() += weight);
         while self.counts.len() > MOST_PEERS {
-            let (_, least) = self.counts.iter().map(|(&peer, &count)| (count, peer)).min().expect("it is full");
+            let (_, least) =
+                self.counts.iter().map(|(&peer, &count)| (count, peer)).min().expect("it is full");
             self.forgive(least);
         }
     }

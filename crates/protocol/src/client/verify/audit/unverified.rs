@@ -70,7 +70,8 @@ impl Audit {
         state.unsure_since = is_news.then(|| state.unsure_since.unwrap_or(now));
         let is_unsure = state.unsure_since.is_some_and(|since| {
             let blocks = sole.iter().map(|(_, span)| span).reduce(Span::hull);
-            let awaits_shards = blocks.is_some_and(|blocks| census::check_other_shards(now, scene.shared, blocks));
+            let awaits_shards =
+                blocks.is_some_and(|blocks| census::check_other_shards(now, scene.shared, blocks));
             census::cross_check(now, scene.shared, since) || awaits_shards
         });
         state.awaits_census = is_unsure && progress.may_be_refused;
@@ -91,35 +92,59 @@ impl Audit {
 
     /// How many of the `wanted` positions fit the holders that it needs of `blocks`, if a peer `counts`. A small second holder brings no
     /// fallback about. One that is away for now sets no limit, and lifts none.
-    pub fn ceiling(&self, shared: &Shared, blocks: Span, wanted: u32, counts: impl Fn(&Advert) -> bool) -> Option<Ceiling> {
+    pub fn ceiling(
+        &self,
+        shared: &Shared,
+        blocks: Span,
+        wanted: u32,
+        counts: impl Fn(&Advert) -> bool,
+    ) -> Option<Ceiling> {
         let present = shared.ceiling(blocks, wanted, |block| self.sole().of(block).is_none(), &counts)?;
         if present.positions >= wanted || !self.may_regain_witness(shared) {
             return Some(present);
         }
-        shared.ceiling(blocks, wanted, |block| shared.census.sole_holder(block).is_none(), counts).max(Some(present))
+        shared
+            .ceiling(blocks, wanted, |block| shared.census.sole_holder(block).is_none(), counts)
+            .max(Some(present))
     }
 
     fn wanted_sole_holders(&self, scene: &Scene<'_>) -> SoleHolders {
         let (Scene { shared, progress, pipeline, .. }, sole) = (scene, self.sole());
         let holds = |peer, block| shared.census.holder(peer).is_some_and(|it| it.span.contains(block));
-        let failed = sole.iter().chain(sole.relieved()).map(|it| it.0).filter(|&peer| self.has_failed(scene, peer));
+        let failed =
+            sole.iter().chain(sole.relieved()).map(|it| it.0).filter(|&peer| self.has_failed(scene, peer));
         let failed = Vec::from_iter(failed);
         let is_sound = |peer, block| holds(peer, block) && !failed.contains(&peer);
-        let hop_of = |block| pipeline.replicas().find(|it| it.purpose == Purpose::Route && it.span.contains(block));
+        let hop_of =
+            |block| pipeline.replicas().find(|it| it.purpose == Purpose::Route && it.span.contains(block));
         let is_back = |peer, block| {
-            is_sound(peer, block) && !shared.detector.is_suspect(peer) && hop_of(block).is_some_and(|it| it.peer() == peer)
+            is_sound(peer, block)
+                && !shared.detector.is_suspect(peer)
+                && hop_of(block).is_some_and(|it| it.peer() == peer)
         };
         // A disputant serves only where a witness checks it.
         let can_be_checked = |peer, block| {
-            let others = holders(shared, progress.expected_length()).filter(|it| it.0 != peer && it.1.contains(block));
-            others.filter(|it| !self.liars.contains_key(&it.0)).count() + usize::from(self.discredited.contains(&peer)) >= 2
+            let others =
+                holders(shared, progress.expected_length()).filter(|it| it.0 != peer && it.1.contains(block));
+            others.filter(|it| !self.liars.contains_key(&it.0)).count()
+                + usize::from(self.discredited.contains(&peer))
+                >= 2
         };
-        SoleHolders::new(pipeline.blocks(), |block| match sole.of(block).filter(|_| !progress.may_be_refused) {
-            None => self.last_holder(scene, block),
-            Some(_) if let Some(it) = sole.relieved().find(|it| it.1.contains(block) && is_back(it.0, block)) => Some(it.0),
-            Some(_) if hop_of(block).is_some_and(|hop| self.has_witness_again(scene, hop)) => None,
-            Some(peer) if is_sound(peer, block) => Some(peer),
-            Some(peer) => self.successor_in(scene, block, None).or(Some(peer).filter(|_| !can_be_checked(peer, block))),
+        SoleHolders::new(pipeline.blocks(), |block| {
+            match sole.of(block).filter(|_| !progress.may_be_refused) {
+                None => self.last_holder(scene, block),
+                Some(_)
+                    if let Some(it) =
+                        sole.relieved().find(|it| it.1.contains(block) && is_back(it.0, block)) =>
+                {
+                    Some(it.0)
+                }
+                Some(_) if hop_of(block).is_some_and(|hop| self.has_witness_again(scene, hop)) => None,
+                Some(peer) if is_sound(peer, block) => Some(peer),
+                Some(peer) => self
+                    .successor_in(scene, block, None)
+                    .or(Some(peer).filter(|_| !can_be_checked(peer, block))),
+            }
         })
     }
 
@@ -127,7 +152,7 @@ impl Audit {
     fn has_witness_again(&self, scene: &Scene<'_>, hop: &Replica) -> bool {
         let position = scene.progress.released.position;
         let keeps_up = |it: &&Replica| {
-            it.is_witness
+            it.is_witness()
                 && it.phase == Phase::Ready
                 && it.receipted >= position
                 && it.peer() != hop.peer()
@@ -147,7 +172,9 @@ impl Audit {
         let earlier = || {
             let peer = self.unverified.earlier.of(block).filter(|_| !self.liars.is_empty())?;
             let holders = || census.present_holders(scene.now, scene.shared, block);
-            (holders().any(|it| it == peer) && holders().all(|it| self.liars.contains_key(&it) == (it != peer))).then_some(peer)
+            (holders().any(|it| it == peer)
+                && holders().all(|it| self.liars.contains_key(&it) == (it != peer)))
+            .then_some(peer)
         };
         // A newcomer is held to the limit of a small second holder instead.
         let positions = if scene.progress.may_be_refused { 0 } else { least_cache };
@@ -170,7 +197,8 @@ impl Audit {
                 || pipeline.refused(*now).is_some_and(|(_, refusers)| refusers.contains(&peer))
         };
         // One that is too small is not asked, and so never refuses.
-        let is_outgrown = shared.census.holder(peer).is_some_and(|it| it.cache_positions < progress.expected_length());
+        let is_outgrown =
+            shared.census.holder(peer).is_some_and(|it| it.cache_positions < progress.expected_length());
         shared.detector.suspicion(peer).is_some_and(|it| *now - it.since >= MISSED_ANSWER_PATIENCE)
             || self.is_discredited(peer)
             || is_outgrown
@@ -188,7 +216,8 @@ impl Audit {
         };
         let rank = |it: &Advert| {
             let peer = it.contact.id;
-            let has_rows = pipeline.replicas().any(|it| it.peer() == peer && it.span.contains(block) && it.has_rows());
+            let has_rows =
+                pipeline.replicas().any(|it| it.peer() == peer && it.span.contains(block) && it.has_rows());
             let lot = xxh3_64_with_seed(&peer.0, progress.id.0 ^ shared.config.seed);
             (self.unverified.heirs.of(block) == Some(peer), has_rows, it.cache_positions, lot)
         };
@@ -206,7 +235,11 @@ impl Audit {
         if self.sole().iter().flat_map(|(_, span)| span.blocks()).any(|block| heirs.of(block).is_none()) {
             scene.shared.discovery.refresh(scene.now);
         }
-        let rest = if scene.shared.discovery.is_refreshing() { std::time::Duration::ZERO } else { EXPIRY_PERIOD };
+        if self.may_regain_witness(scene.shared) {
+            scene.pipeline.reconsider_witnesses(scene.now);
+        }
+        let rest =
+            if scene.shared.discovery.is_refreshing() { std::time::Duration::ZERO } else { EXPIRY_PERIOD };
         self.unverified.heirs_at = scene.now + rest;
         if std::mem::replace(&mut self.unverified.heirs, heirs.clone()) != heirs {
             self.exclude(scene);
@@ -215,22 +248,24 @@ impl Audit {
 
     fn trust(&mut self, scene: &mut Scene<'_>, mut sole: SoleHolders) {
         tracing::debug!(session = scene.progress.id.0, ?sole, "these blocks have no second holder");
-        let (state, pipeline, is_newcomer) = (&mut self.unverified, &*scene.pipeline, scene.progress.may_be_refused);
+        let (state, pipeline, is_newcomer) =
+            (&mut self.unverified, &*scene.pipeline, scene.progress.may_be_refused);
         let had_company = |&block: &u16| {
             state.sole.of(block).is_none()
                 && (!is_newcomer || scene.shared.census.survivor(block, state.least_cache).is_some())
         };
         let deserted = sole.iter().flat_map(|(_, span)| span.blocks()).filter(had_company);
-        let deserted = deserted.map(|block| Span::new(block, block + 1)).chain(state.deserted.iter().copied());
+        let deserted =
+            deserted.map(|block| Span::new(block, block + 1)).chain(state.deserted.iter().copied());
         state.deserted = union(pipeline.blocks(), deserted);
         if !is_newcomer {
             let is_hop = |peer| pipeline.route().iter().any(|it| it.peer == peer);
-            state.earlier = SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
+            state.earlier =
+                SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
             sole.relieve(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
             state.changed_at = Some(scene.now);
         }
         (state.sole, state.heirs, state.heirs_at) = (sole, SoleHolders::default(), scene.now);
-        scene.pipeline.ledger.reconsider();
         scene.pipeline.set_sole(scene.now, state.sole.clone(), state.deserted.clone());
         self.relent(scene);
         self.exclude(scene);
