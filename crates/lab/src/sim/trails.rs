@@ -6,6 +6,9 @@
 //!
 //! Rows between two hops on one peer pass in no message. The one that the client named is taken to have given each row that nobody
 //! else gave. For any other row, the peer's word to the client that it has been confirmed must do.
+//!
+//! Witnesses may read the route, and so are no chain of their own. Those that are shown must have been asked for. And in each block for which
+//! one is shown beside the hop, two peers' receipts for the position must have reached the client.
 
 use std::ops::Range;
 
@@ -32,6 +35,8 @@ pub(super) enum Footstep {
     Fed { reader: ReplicaId, from: Node, serial: u32, positions: Range<u32> },
     /// A client has been given a replica's outputs.
     Copied { source: ReplicaId, from: Node, positions: Range<u32> },
+    /// And its receipts.
+    Receipted { source: ReplicaId, from: Node, positions: Range<u32> },
 }
 
 impl Footstep {
@@ -78,6 +83,10 @@ impl Footstep {
             Message::Outputs { from: source, ref rows, .. } if rows.count() > 0 => {
                 Some(Footstep::Copied { source, from, positions: rows.start..rows.end() })
             }
+            Message::Receipts { id: source, start, ref hashes, .. } => {
+                let positions = start..start.saturating_add(hashes.len() as u32);
+                Some(Footstep::Receipted { source, from, positions })
+            }
             _ => None,
         }
     }
@@ -114,6 +123,8 @@ struct Replica {
     neighbours: Vec<Neighbour>,
     /// The outputs that have reached its client.
     copied: Positions,
+    /// The receipts that have.
+    receipted: Positions,
 }
 
 struct Neighbour {
@@ -131,13 +142,18 @@ impl Trails {
             Footstep::Opened { session, id, client, peer, span, parent } => {
                 self.replicas.entry(id).or_insert_with(|| {
                     self.sessions.entry(session).or_default().replicas.push(id);
-                    let (subscriptions, fed, neighbours, copied) = Default::default();
-                    Replica { client, peer, span, parent, subscriptions, fed, neighbours, copied }
+                    let (subscriptions, fed, neighbours, copied, receipted) = Default::default();
+                    Replica { client, peer, span, parent, subscriptions, fed, neighbours, copied, receipted }
                 });
             }
             Footstep::Copied { source, from, positions } => {
                 if let Some(replica) = self.replicas.get_mut(&source).filter(|it| it.peer == from) {
                     replica.copied.add(positions);
+                }
+            }
+            Footstep::Receipted { source, from, positions } => {
+                if let Some(replica) = self.replicas.get_mut(&source).filter(|it| it.peer == from) {
+                    replica.receipted.add(positions);
                 }
             }
             Footstep::Confirmed { reader, to, serial, end } => {
@@ -192,14 +208,23 @@ impl Trails {
     }
 
     /// A session's user is given the token that follows `position`. If it is the first that has not come through the chains that
-    /// are shown, this returns one that it did come through, which is empty if there is none.
-    pub fn deliver(&mut self, session: Session, position: u32) -> Option<Vec<(Node, Span)>> {
+    /// are shown, this returns one that it did come through, which is empty if there is none. A session that `has_receipts` has witnesses
+    /// in place of a second chain.
+    pub fn deliver(
+        &mut self,
+        session: Session,
+        position: u32,
+        has_receipts: bool,
+    ) -> Option<Vec<(Node, Span)>> {
         let trail = self.sessions.entry(session).or_default();
         let row = Row { all: &self.replicas, own: &trail.replicas, position };
         let [route, witness] = &trail.shown;
         let mut shown = std::iter::once(route).chain(Some(witness).filter(|it| !it.is_empty()));
-        let untrue =
-            shown.find(|chain| !trail.has_strayed && !row.onwards().any(|it| it.has_passed(chain)))?;
+        let is_true = |chain: &Vec<_>| match has_receipts && std::ptr::eq(chain, witness) {
+            true => row.is_witnessed(route, witness),
+            false => row.onwards().any(|it| it.has_passed(chain)),
+        };
+        let untrue = shown.find(|chain| !trail.has_strayed && !is_true(chain))?;
         trail.has_strayed = true;
         Some(row.way_like(untrue))
     }
@@ -262,6 +287,23 @@ impl<'a> Row<'a> {
 
     fn has_passed(&self, chain: &[(Node, Span)]) -> bool {
         self.copiers().any(|last| self.leads_to(chain, last))
+    }
+
+    /// Whether the `witnesses` of a `route` exist, and it has been confirmed wherever one of them is not on the hop's own peer.
+    fn is_witnessed(&self, route: &[(Node, Span)], witnesses: &[(Node, Span)]) -> bool {
+        let own = || self.own.iter().map(|id| &self.all[id]);
+        let receipts =
+            SmallVec::<[_; 32]>::from_iter(own().filter(|it| it.receipted.contains(self.position)));
+        let has_two = |block| {
+            let mut peers = receipts.iter().filter(|it| it.span.contains(block)).map(|it| it.peer);
+            peers.next().is_some_and(|first| peers.any(|other| other != first))
+        };
+        witnesses.iter().all(|&(peer, span)| {
+            let is_alone = |block| route.iter().any(|hop| hop.0 == peer && hop.1.contains(block));
+            let is_it = |it: &Replica| (it.peer, it.span) == (peer, span);
+            (receipts.iter().any(|it| is_it(it)) || own().any(is_it))
+                && span.blocks().all(|block| has_two(block) || is_alone(block))
+        })
     }
 
     /// Whether it has come through `chain`, of which `last` is the last hop.
@@ -379,6 +421,29 @@ mod tests {
         }
         let row = Row { all: &trails.replicas, own: &trails.sessions[&SESSION].replicas, position: 9 };
         row.has_passed(&[(near, FRONT), (near, BACK)])
+    }
+
+    #[test]
+    fn a_token_is_witnessed_only_if_two_peers_have_sent_receipts_for_each_block() {
+        let (hop, front, back) = ((Node(1), Span::new(0, 8)), (Node(2), FRONT), (Node(3), BACK));
+        let mut trails = Trails::default();
+        for (epoch, ((peer, span), end)) in (1..).zip([(hop, 10), (front, 10), (back, 9)]) {
+            trails.note(Footstep::Opened {
+                session: SESSION,
+                id: id(epoch),
+                client: CLIENT,
+                peer,
+                span,
+                parent: None,
+            });
+            trails.note(Footstep::Receipted { source: id(epoch), from: peer, positions: 0..end });
+        }
+        let is_witnessed = |position, witnesses: [_; 2]| {
+            let row = Row { all: &trails.replicas, own: &trails.sessions[&SESSION].replicas, position };
+            row.is_witnessed(&[hop], &witnesses)
+        };
+        assert!(is_witnessed(8, [front, back]) && !is_witnessed(9, [front, back]));
+        assert!(!is_witnessed(8, [front, (Node(4), BACK)]), "nobody asked that one");
     }
 
     #[test]

@@ -35,6 +35,7 @@ mod storms;
 mod story;
 mod thin_uplinks;
 mod waits;
+mod witnesses;
 
 use relay_lab::fuzz;
 use relay_lab::scenario::Scenario;

@@ -86,6 +86,8 @@ pub(super) struct Retained {
     pub provenance: Provenance,
     /// Its user hung up before the first token.
     pub was_given_up: bool,
+    /// It was a witness, and all the others have been retained too.
+    pub was_witness: bool,
     /// The client's own copy of its inputs.
     pub inputs: Option<ActivationLog>,
 }

@@ -1,4 +1,4 @@
-//! When the client carries the rows between two hops of the route, because it hears both and one does not hear the other.
+//! When the client carries the rows between two hops of the route, or two witnesses, because it hears both and one does not hear the other.
 //!
 //! A bridge costs one more copy of the rows that a hop lacks, so it is the first thing to try. Neither end of a silent link is blamed
 //! before it has had one: the chain that a hedge would bring may lie across the same cut.
@@ -65,7 +65,10 @@ impl Pipeline {
             progress.delivered > 0 && cut_after(shared, source, reader).is_some_and(|it| silence > it);
         let is_lasting = is_cut || silence > patience;
         let is_in_route = [source, reader].iter().all(|it| it.purpose == Purpose::Route);
-        let is_holdup = is_in_route
+        let is_in_chain = is_in_route
+            || reader.is_witness()
+                && self.replicas.witness_before(reader).is_some_and(|it| it.id == source.id);
+        let is_holdup = (is_in_route || reader.is_witness())
             && shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence))
             && reader.overruns_ms(shared, progress.length(), progress.pace_ms).1
                 > self.replicas.longest_quote_ms();
@@ -87,7 +90,11 @@ impl Pipeline {
         }
         let is_likely = link.is_some_and(|link| self.cut_links.is_likely_cut(now, link));
         let was_bridged = reader.bridge.is_some();
-        let is_needed = is_in_route && (is_lasting || is_likely || was_bridged && !silence.is_zero());
+        // A hop has only stood in for the witness before, whose rows can be carried.
+        if reader.is_witness() && !is_in_chain && (is_lasting || is_holdup) {
+            reader.failed_source = Some(source);
+        }
+        let is_needed = is_in_chain && (is_lasting || is_likely || was_bridged && !silence.is_zero());
         reader.set_bridge(is_needed.then_some(source));
         if is_needed && !was_bridged {
             self.state.on_link_failed(now);
@@ -113,11 +120,13 @@ impl Pipeline {
             && rows.start < progress.length() + progress.window
             && rows.end() <= self.outputs().limit()
             && rows.values.len() == rows.prefixes.len() * shared.config.model.width;
-        let reader = self.replicas.iter_mut().find(|it| it.bridge_from(source).is_some());
-        let Some(Replica { bridge: Some(bridge), span, .. }) = reader else { return false };
-        let is_beyond_log = self.flow.end(span.start).is_none_or(|end| end < rows.start);
-        if is_current && is_shaped {
-            bridge.accept(rows);
+        let Some(reader) = self.replicas.iter().find(|it| it.bridge_from(source).is_some()) else {
+            return false;
+        };
+        let is_beyond_log = self.flow.end(reader.span.start).is_none_or(|end| end < rows.start);
+        // A sole holder is read by a hop and by a witness.
+        for reader in self.replicas.iter_mut().filter(|it| it.bridge_from(source).is_some()) {
+            reader.bridge.iter_mut().filter(|_| is_current && is_shaped).for_each(|it| it.accept(rows));
         }
         self.subscribe_bridges(now);
         is_beyond_log

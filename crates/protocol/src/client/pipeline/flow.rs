@@ -208,6 +208,12 @@ impl Flow {
                 wake = wake.into_iter().chain([progress.rested]).min();
                 continue;
             }
+            // The tokens of one trip go to the witnesses together, which saves each of those two messages a token.
+            let is_gathered = start == 0 && replica.is_witness() && has_drafts;
+            if let Some(until) = replica.feeder.gather(now, progress.length(), is_gathered) {
+                wake = wake.into_iter().chain([until]).min();
+                continue;
+            }
             let log = if start == 0 { Some(progress.tokens) } else { self.saved.get(start) };
             let is_eager = match replica.purpose {
                 Purpose::Route => is_eager || start > 0 || replica.bridge.is_some(),

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::Pipeline;
+use super::{Hop, Pipeline};
 use crate::client::prefix_cache::Retained;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
@@ -18,7 +18,14 @@ impl Pipeline {
             Replica::new(shared.next_replica(session), retained.advert, retained.span, Some(parent));
         (replica.tap, replica.resumes_prefill) = (retained.tap, retained.was_given_up);
         replica.provenance = retained.provenance;
+        let hop = Hop { epoch: replica.id.epoch, peer: replica.peer(), span: replica.span };
         self.replicas.add(replica.within(retained.reach));
+        // Were they to change roles with the hops, they would have to be cut again at each turn.
+        if retained.was_witness && self.replicas.is_witnessed {
+            let mut witnesses = [self.witnesses(), &[hop]].concat();
+            witnesses.sort_by_key(|it| it.span);
+            self.replicas.set_witnesses(witnesses, Vec::new());
+        }
         let children = self.replicas.iter().filter_map(|it| Some((it.parent()?.id.epoch, it.id.epoch)));
         let children = FxHashMap::from_iter(children);
         self.replicas
@@ -35,6 +42,8 @@ impl Pipeline {
     ) -> Vec<Retained> {
         let (mut retained, replicas) = (Vec::new(), std::mem::take(&mut self.replicas));
         let name = |it: &Replica| if it.is_granted() { Some(it.id) } else { it.inherited() };
+        let is_kept = |it: &Replica| it.is_witness() && name(it).is_some() && retain(it);
+        let has_witnesses = replicas.witnessing().all(|it| it.is_some_and(is_kept));
         for replica in replicas.iter() {
             let (id, mut provenance) =
                 (name(replica).filter(|_| retain(replica)), replica.provenance.of_next_turn());
@@ -48,6 +57,7 @@ impl Pipeline {
                 reach: replica.reach(),
                 provenance,
                 was_given_up: false,
+                was_witness: has_witnesses && replicas.is_witnessing(replica),
                 inputs: self.flow.take_saved(replica.span.start),
             }));
         }

@@ -18,7 +18,7 @@ use super::replan::{Search, Shortage, Situation, Stage};
 use super::route_state::RouteState;
 use super::{Exclusions, Hop, Pipeline};
 use crate::client::progress::{Progress, WaitReason};
-use crate::client::replica::{Phase, Replica};
+use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
 use crate::limits::SEARCH_PERIOD;
@@ -130,7 +130,7 @@ impl Pipeline {
         })
     }
 
-    /// Brings the witnesses in line with the hops, and gives each its source.
+    /// Brings the witnesses in line with the hops.
     pub(super) fn keep_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         if !self.replicas.is_witnessed {
             return;
@@ -138,7 +138,10 @@ impl Pipeline {
         // A broken route is about to give way to its target. Without one, nothing is known of the hops to come.
         let hops = if self.state.is_broken() { self.target() } else { self.route() }.to_vec();
         if hops.is_empty() && self.route().is_empty() {
-            self.replicas.set_witnesses(Vec::new(), Vec::new());
+            // Those of an earlier turn stay, as they are what the route has to be planned around.
+            if !self.replicas.witnessing().flatten().any(Replica::has_rows) {
+                self.replicas.set_witnesses(Vec::new(), Vec::new());
+            }
             self.witnesses.shortage = None;
         } else if !hops.is_empty() {
             if self.witnesses.state.observe(now, self.are_witnesses_whole(shared, &hops)) {
@@ -147,13 +150,19 @@ impl Pipeline {
             if self.witnesses.due.take_if(|at| *at <= now).is_some() {
                 self.plan_witnesses(now, shared, progress, &hops);
             }
-            self.let_next_witnesses_in(now, &hops);
+            self.let_next_witnesses_in(now);
         }
         if !progress.released.has_tokens {
             self.forecast.prefill_ms = self.forecast.prefill_ms.max(self.witnesses.catch_up_ms);
         }
-        let is_waiting = self.witnesses.state.is_repairing() || !progress.released.has_tokens;
-        sources::choose(shared, &mut self.replicas, progress.length(), is_waiting);
+    }
+
+    /// Says of each witness and spare whether it reads the route.
+    pub(super) fn choose_sources(&mut self, shared: &Shared, progress: &Progress<'_>) {
+        if self.replicas.is_witnessed {
+            let is_waiting = self.witnesses.state.is_repairing() || !progress.released.has_tokens;
+            sources::choose(shared, &mut self.replicas, progress.length(), is_waiting);
+        }
     }
 
     fn are_witnesses_whole(&self, shared: &Shared, hops: &[Hop]) -> bool {
@@ -176,10 +185,12 @@ impl Pipeline {
 
     fn plan_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, hops: &[Hop]) {
         let state = &self.witnesses.state;
+        let is_behind =
+            self.replicas.witnessing().flatten().any(|it| !it.is_warm(progress.released.position));
         let stage = match () {
             () if self.route().is_empty() => Stage::Newcomer,
             () if state.is_broken() => Stage::Broken,
-            () if state.is_repairing() || !progress.released.has_tokens => Stage::CatchingUp,
+            () if state.is_repairing() || is_behind || !progress.released.has_tokens => Stage::CatchingUp,
             () => Stage::Running,
         };
         let expected_back = self.replicas.expected_back(now, shared);
@@ -254,17 +265,13 @@ impl Pipeline {
     }
 
     /// Lets the next witnesses take over where they have caught up.
-    fn let_next_witnesses_in(&mut self, now: Time, hops: &[Hop]) {
-        let next = &self.replicas.next_witnesses;
-        if next.is_empty() || self.witnesses.disputed.is_some() {
+    fn let_next_witnesses_in(&mut self, now: Time) {
+        let (hops, next) = (self.route(), &self.replicas.next_witnesses);
+        if next.is_empty() || self.witnesses.disputed.is_some() || self.state.is_broken() {
             return;
         }
-        let position = self.witnesses.step.0;
-        let is_ready = |hop: &Hop| {
-            self.replicas
-                .get(hop.epoch)
-                .is_some_and(|it| it.phase == Phase::Ready && it.receipted >= position)
-        };
+        let position = self.witnesses.step.0.max(1);
+        let is_ready = |hop: &Hop| self.replicas.get(hop.epoch).is_some_and(|it| it.receipted >= position);
         let chain = cuts::spliced(self.witnesses(), next, is_ready);
         if chain != self.witnesses() && cuts::vouching_for_itself(hops, &chain, &self.replicas.sole).is_none()
         {
@@ -273,7 +280,7 @@ impl Pipeline {
                 self.reconsider_witnesses(now + SEARCH_PERIOD);
             }
             self.replicas.set_witnesses(chain, next);
-            self.standbys.on_missing(now);
+            self.reconsider_standbys(now);
         }
     }
 }

@@ -66,7 +66,11 @@ impl<'a> WitnessSearch<'a> {
         }
         let is_hopeless = self.search.is_hopeless(&choices, best.as_ref());
         match best.filter(|_| !is_hopeless) {
-            best @ Some(_) if best == choices.path_of(&context.replicas.witnesses) => Finding::Keep,
+            best @ Some(_)
+                if situation.stage.has_route() && best == choices.path_of(&context.replicas.witnesses) =>
+            {
+                Finding::Keep
+            }
             Some(best) => {
                 Finding::Chain(Plan { witnesses: choices.hops(&best), class: Class::Repair, catch_up_ms })
             }

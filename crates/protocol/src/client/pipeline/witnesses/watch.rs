@@ -53,6 +53,7 @@ impl Pipeline {
 
     /// The positions before this one have been confirmed.
     fn on_confirmed(&mut self, now: Time, position: u32) {
+        self.let_next_witnesses_in(now);
         let is_through = |epoch| self.replicas.get(epoch).is_some_and(|it| it.receipted >= position);
         let is_proven = self.replicas.witnesses.iter().all(|it| is_through(it.epoch));
         for witness in self.replicas.iter_mut().filter(|it| it.is_witness() && it.receipted >= position) {
@@ -110,8 +111,9 @@ impl Pipeline {
             replica.delays.blame(ms);
             self.refusals.forget_background();
         } else {
-            let is_starved =
-                |it: &&mut Replica| it.is_witness() && it.source() == Some(epoch) && owes(it, position);
+            let is_starved = |it: &&mut Replica| {
+                it.is_witness() && it.source() == Some(epoch) && it.bridge.is_none() && owes(it, position)
+            };
             self.replicas.iter_mut().filter(is_starved).for_each(|it| it.failed_source = Some(epoch));
         }
         self.reconsider_witnesses(now);
