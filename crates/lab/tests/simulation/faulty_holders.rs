@@ -7,7 +7,7 @@ use relay_lab::sim::{Simulation, Tap};
 use relay_lab::world::Node;
 use relay_protocol::{Request, Strategy, Verify};
 
-use crate::story::Story;
+use crate::story::{Story, pause_ms};
 
 const BACK: [u16; 2] = [4, 8];
 
@@ -32,16 +32,19 @@ impl Tap for Asks {
 
 /// The client makes one of these requests every 30 s. Gives the holder of [`BACK`] too, once that has served twenty tokens.
 fn under_way((_, pins, true_answers): Swarm, asks: &[Verify]) -> (Story, Node) {
+    let mut story = asking(Strategy { true_answers, ..Strategy::default() }, pins, asks).started();
+    story.run_until_delivered(20);
+    let first = story.server_of(BACK[0]);
+    (story, first)
+}
+
+fn asking(strategy: Strategy, pins: &[[u16; 2]], asks: &[Verify]) -> Story {
     let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", 30 * nth);
     let events = format!("events=[{}]", Vec::from_iter((0..asks.len()).map(ask)).join(","));
     let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
     let mut settings = vec!["expect={ verified = true }", "load.output_tokens=[2000, 2000]", &events];
     settings.extend(caches.iter().map(String::as_str));
-    let story = Story::unstarted(Strategy { true_answers, ..Strategy::default() }, pins, &settings);
-    let mut story = story.tapped(Asks(Vec::from(asks).into_iter())).started();
-    story.run_until_delivered(20);
-    let first = story.server_of(BACK[0]);
-    (story, first)
+    Story::unstarted(strategy, pins, &settings).tapped(Asks(Vec::from(asks).into_iter()))
 }
 
 /// The same, and that holder then lies for so long.
@@ -171,4 +174,61 @@ fn no_answer_that_has_been_contradicted_waits_for_good() {
         let problems = trial(seed, &Options { drafts, ..public.clone() }).unwrap().problems;
         assert!(problems.is_empty(), "{seed}: {}", problems[0].story);
     }
+}
+
+/// The only holder of [`BACK`] lies, from before the first request if it `is_faulty_at_once`. It dies as soon as an honest one has joined.
+fn serves_the_next_request_after_a_faulty_holder_s_death(witnesses: bool, is_faulty_at_once: bool) {
+    let strategy = Strategy { witnesses, ..Strategy::default() };
+    let mut story = asking(strategy, &[[0, 4], BACK], &[Verify::WherePossible; 3]).started();
+    let faulty = story.simulation.director().holders_of(BACK[0]).next().unwrap();
+    if !is_faulty_at_once {
+        story.run_until_delivered(20);
+    }
+    story.simulation.strike(faulty, Fault::Lie { for_s: 1000.0 });
+    story.run_until_delivered(40);
+    story.add_peer(BACK);
+    story.simulation.run_until(|simulation| simulation.director().holders_of(BACK[0]).count() == 2);
+    story.simulation.strike(faulty, Fault::Crash);
+    story.simulation.run_for(90.0);
+    let sessions = story.judge().0.sessions;
+    is_soon_distrusted(&sessions[0]);
+    assert!(!sessions[2].tokens.is_empty(), "the sound holder is barred: {:?}", sessions[2].error);
+}
+
+// Known issue: journal/bugs/verifying-a-dead-faulty-holder-bars-its-successor.md
+#[test]
+#[should_panic(expected = "the sound holder is barred")]
+fn a_sound_holder_serves_once_the_faulty_one_that_it_contradicted_is_dead() {
+    serves_the_next_request_after_a_faulty_holder_s_death(false, false);
+}
+
+#[test]
+fn with_witnesses_it_does_if_that_one_was_faulty_when_the_answer_began() {
+    serves_the_next_request_after_a_faulty_holder_s_death(true, true);
+}
+
+/// Two holders outvote a third, and then one of them leaves.
+fn goes_on_beside_an_outvoted_holder(witnesses: bool) {
+    let strategy = Strategy { witnesses, ..Strategy::default() };
+    let mut story = asking(strategy, &[[0, 4], [0, 4], BACK, BACK, BACK], &[Verify::WherePossible]).started();
+    story.run_until_delivered(20);
+    story.strike_server_of(BACK[0], Fault::Lie { for_s: 1000.0 });
+    story.run_until_delivered(200);
+    assert_eq!(story.session().liars.len(), 1);
+    story.strike_server_of(BACK[0], Fault::Leave);
+    story.simulation.run_for(300.0);
+    let session = &story.judge().0.sessions[0];
+    assert!(session.end == End::Done && pause_ms(&session.tokens) < 10_000, "the answer has stalled");
+}
+
+// Known issue: journal/bugs/verifying-an-outvoted-holder-stalls-answers.md
+#[test]
+#[should_panic(expected = "the answer has stalled")]
+fn an_answer_goes_on_with_one_sound_holder_beside_one_that_has_been_outvoted() {
+    goes_on_beside_an_outvoted_holder(false);
+}
+
+#[test]
+fn with_witnesses_it_does() {
+    goes_on_beside_an_outvoted_holder(true);
 }

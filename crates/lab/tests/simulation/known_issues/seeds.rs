@@ -32,6 +32,13 @@ fn liars_by_default() -> Options {
     Options { liars: true, where_possible: true, ..Options::default() }
 }
 
+// Known issue: journal/bugs/admission-a-newcomer-passes-a-verified-answer-that-lacks-a-holder.md
+#[test]
+#[should_panic(expected = "shows Overtaken")]
+fn no_newcomer_passes_a_verified_answer_that_waits_for_a_holder() {
+    never_show(Symptom::Overtaken, &[(1116, liars_by_default())]);
+}
+
 // Known issue: journal/bugs/verifying-three-hops-on-one-successor.md
 #[test]
 #[should_panic(expected = "shows Stuck")]

@@ -79,12 +79,17 @@ impl KnownAnswers {
 
     /// Has all peers take the test again. What is known stays known.
     pub fn repeat(&mut self, now: Time) {
+        self.repeat_without(now, |_| false);
+    }
+
+    /// The same, but the last answers stand of a peer that `is_silent`.
+    pub fn repeat_without(&mut self, now: Time, is_silent: impl Fn(NodeId) -> bool) {
         (self.began, self.next_look) = (now, now);
-        self.takers.clear();
+        self.takers.retain(|&peer, it| it.has_answered && is_silent(peer));
         self.earlier.clear();
         for (block, answer) in (0..).zip(&mut self.blocks) {
             if let Answer::Open(said) = answer {
-                self.earlier.extend(said.drain(..).map(|(peer, hash)| ((peer, block), hash)));
+                self.earlier.extend(said.extract_if(.., |it| !is_silent(it.0)).map(|(peer, hash)| ((peer, block), hash)));
             }
         }
     }

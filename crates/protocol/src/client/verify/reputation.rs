@@ -32,6 +32,8 @@ struct Conviction {
     known: FxHashMap<u16, u64>,
     /// The client has computed the answer that the peer got wrong, so no two strangers can have framed it.
     is_proven: bool,
+    /// A block that it has got wrong when it was last tested, with its answer and the right one.
+    mistake: Option<(u16, [u64; 2])>,
     /// When the peer last failed the test.
     failed: Time,
     /// When it was last given the test.
@@ -75,7 +77,7 @@ impl Reputation {
     pub(super) fn convict(&mut self, now: Time, peer: NodeId, known: FxHashMap<u16, u64>) {
         self.disputed.insert(peer, (now, true));
         self.convicted
-            .insert(peer, Conviction { known, is_proven: self.is_proven(peer), failed: now, asked: now });
+            .insert(peer, Conviction { known, is_proven: self.is_proven(peer), mistake: None, failed: now, asked: now });
         if self.convicted.len() > MOST_DISPUTANTS
             && let Some((_, oldest)) = self.convicted.iter().map(|(&peer, it)| (it.failed, peer)).min()
         {
@@ -96,10 +98,21 @@ impl Reputation {
         let sources = [&self.true_answers, &self.agreed_answers, &conviction.known];
         let right = |block| sources.iter().find_map(|it| it.get(&block).copied());
         let marks = (first..=u16::MAX).zip(hashes).filter_map(|(block, &hash)| Some(right(block)? == hash));
+        let mistake = |(block, &hash)| Some((block, [hash, right(block).filter(|&it| it != hash)?]));
+        let mistake = (first..=u16::MAX).zip(hashes).filter_map(mistake).last();
         match marks.reduce(|all, next| all && next) {
             Some(true) => drop(self.convicted.remove(&peer)),
-            Some(false) => conviction.failed = now,
+            Some(false) => (conviction.failed, conviction.mistake) = (now, mistake),
             None => {}
+        }
+    }
+}
+
+/// Has the client work out the answers that only other holders have convicted a peer by. Until then that peer counts as a second holder.
+pub(super) fn have_proven(now: Time, shared: &mut Shared) {
+    for (&peer, conviction) in shared.reputation.convicted.iter_mut().filter(|it| !it.1.is_proven) {
+        if let Some((block, [wrong, right])) = conviction.mistake.take() {
+            shared.referee.on_split(now, block, vec![(peer, wrong), (shared.config.id, right)]);
         }
     }
 }

@@ -49,7 +49,7 @@ impl Verifier {
         progress.may_start = self.audit.as_ref().is_some_and(|it| !it.awaits_census());
         let (audit, mut scene) = self.audit_in(now, shared, &progress).expect("it is witnessed");
         let wake = audit.advance(&mut scene)?.min(scene.pipeline.advance(now, scene.shared, &progress));
-        Ok(audit.set_test(&mut scene).map_or(wake, |at| at.min(wake)))
+        Ok(audit.set_test(&mut scene).min(wake))
     }
 
     /// Whether the route has changed since the last call, and may be shown.

@@ -10,7 +10,7 @@ mod ways;
 use std::collections::VecDeque;
 
 pub(in crate::client) use self::ways::{Point, Verdict};
-use self::ways::{Receipt, Trust, Ways};
+use self::ways::{Receipt, Trust, Ways, leading_to};
 use crate::client::sole_holders::SoleHolders;
 use crate::routing::holes;
 use crate::{Footprint, NodeId, RunningHash, Span};
@@ -164,6 +164,13 @@ impl Ledger {
         own.any(|it| ways.lead_to((span.start, it.input)))
     }
 
+    /// The receipts for the next position that no way leads to, by peer and blocks, in order.
+    pub fn loose_ends(&self, tokens: RunningHash) -> Vec<(NodeId, Span)> {
+        let receipts = self.waiting.front().map_or(&[][..], |it| &it.receipts);
+        let ways = Ways::new(receipts, tokens, |_| true);
+        receipts.iter().filter(|it| !ways.lead_to((it.span.start, it.input))).map(|it| (it.peer, it.span)).collect()
+    }
+
     /// Drops the receipts that `are_void`, by peer and blocks, except those of the delivered tokens.
     pub fn strike(&mut self, are_void: impl Fn(NodeId, Span) -> bool) {
         let rests_on = self.rests_on().to_vec();
@@ -238,14 +245,8 @@ impl Sheet {
 impl Confirmed {
     /// Marks the receipts on the ways to the `rows` as proven, but for those of sole holders with no other beside them.
     fn new(mut sheet: Sheet, tokens: RunningHash, rows: Vec<Point>) -> Confirmed {
-        let (ways, mut ends) = (Ways::new(&sheet.receipts, tokens, |_| true), rows.clone());
-        let mut used = Vec::new();
-        for (index, it) in sheet.receipts.iter().enumerate().rev() {
-            if ends.contains(&(it.span.end, it.output)) && ways.lead_to((it.span.start, it.input)) {
-                ends.push((it.span.start, it.input));
-                used.push(index);
-            }
-        }
+        let (ways, mut used) = (Ways::new(&sheet.receipts, tokens, |_| true), leading_to(&sheet.receipts, rows.clone()));
+        used.retain(|&index| ways.lead_to((sheet.receipts[index].span.start, sheet.receipts[index].input)));
         drop(ways);
         let mut rests_on = Vec::new();
         for &index in &used {

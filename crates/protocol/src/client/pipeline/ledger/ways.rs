@@ -73,7 +73,9 @@ pub(super) fn judge(receipts: &[Receipt], tokens: RunningHash, rows: &[Point]) -
 
 /// What comes of `linked` receipts whose ways first differ at the boundary `fork`.
 fn decide(linked: &[Receipt], tokens: RunningHash, fork: u16) -> Verdict {
-    let before = || linked.iter().filter(|it| it.span.end <= fork);
+    let ends = Vec::from_iter(linked.iter().filter(|it| it.span.end == fork).map(|it| (fork, it.output)));
+    let leading = leading_to(linked, ends);
+    let before = || leading.iter().map(|&index| &linked[index]);
     let is_passed_over = |boundary| before().any(|it| it.span.start < boundary && boundary < it.span.end);
     let start = (0..fork).rev().find(|&boundary| !is_passed_over(boundary)).expect("nothing begins before 0");
     let blocks = Span::new(start, fork);
@@ -94,6 +96,18 @@ fn decide(linked: &[Receipt], tokens: RunningHash, fork: u16) -> Verdict {
         Some(peers) => Verdict::Outvoted { blocks, peers },
         None => Verdict::Split { blocks, peers },
     }
+}
+
+/// The indices of the `receipts` from which others go on to one of these `ends`.
+pub(super) fn leading_to(receipts: &[Receipt], mut ends: Vec<Point>) -> Vec<usize> {
+    let mut leading = Vec::new();
+    for (index, it) in receipts.iter().enumerate().rev() {
+        if ends.contains(&(it.span.end, it.output)) {
+            ends.push((it.span.start, it.input));
+            leading.push(index);
+        }
+    }
+    leading
 }
 
 /// Each hash that some way leads to.

@@ -82,6 +82,13 @@ impl Pipeline {
         &self.replicas.witnesses
     }
 
+    /// The same without any that have become hops, and have yet to be replaced.
+    pub fn present_witnesses(&self) -> impl Iterator<Item = (NodeId, Span)> {
+        let is_hop = |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
+        let present = self.witnesses().iter().filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
+        present.map(|it| (it.peer, it.span))
+    }
+
     /// From now on these `sole` holders need no witness. They get one again in those of their blocks that a second holder has `deserted`.
     pub fn set_sole(&mut self, now: Time, sole: SoleHolders, deserted: Vec<Span>) {
         (self.replicas.sole, self.witnesses.deserted) = (sole, deserted);

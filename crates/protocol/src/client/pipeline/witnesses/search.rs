@@ -89,7 +89,8 @@ impl<'a> WitnessSearch<'a> {
         if context.replicas.witnesses.iter().all(|it| is_fit(it.peer, it.span)) {
             return Finding::Keep;
         }
-        let mut choices = self.choices((!shared.lag.is_busy()).then_some((Role::Standby, false)));
+        let is_worth_it = !shared.lag.is_busy() || !self.deserted.is_empty();
+        let mut choices = self.choices(is_worth_it.then_some((Role::Standby, false)));
         choices.make_last_resorts(|it| !is_fit(it.advert.contact.id, it.span));
         self.best(&mut choices, Urgency::Migration).map_or(Finding::Keep, |best| {
             Finding::Chain(Plan {
@@ -105,6 +106,8 @@ impl<'a> WitnessSearch<'a> {
         let Search { now, shared, progress, context, .. } = self.search;
         let mut choices = Choices::new(now, shared, progress, context);
         if let Some((role, even_if_full)) = holders {
+            let disputants = self.disputed.iter().flat_map(|(blocks, peers)| peers.iter().map(|&peer| (peer, *blocks)));
+            choices.unfit = self.hops.iter().map(|it| (it.peer, it.span)).chain(disputants).collect();
             choices.add_holders(context.blocks, role, even_if_full);
         }
         choices.narrow_to_witnesses(self.hops);

@@ -13,6 +13,7 @@ impl Audit {
     /// Reports those that have failed its own test, and drops all that are convicted. True if one may have spoilt the held tokens.
     pub(super) fn follow_convictions(&mut self, scene: &mut Scene<'_>) -> bool {
         let mut caught = std::mem::take(&mut self.test.failed);
+        caught.sort_unstable();
         caught.dedup();
         for &liar in &caught {
             tracing::debug!(session = scene.progress.id.0, ?liar, "a peer failed the known-answer test");

@@ -18,7 +18,7 @@ use crate::client::sole_holders::SoleHolders;
 use crate::client::verify::contradiction::SEARCH_FOR_A_JUDGE;
 use crate::client::verify::disputes::{DISPUTE_ROUND_TRIPS, LONGEST_DISPUTE};
 use crate::client::verify::known_answers::KnownAnswers;
-use crate::limits::{LONGEST_STUCK_HOP, PARTITION_PERIOD};
+use crate::limits::{LONGEST_STUCK_HOP, NOTABLE_PAUSE, PARTITION_PERIOD};
 use crate::routing::holes;
 use crate::{GenerateError, NodeId, Span, Time};
 
@@ -26,6 +26,8 @@ use crate::{GenerateError, NodeId, Span, Time};
 pub(super) struct Dispute {
     pub blocks: Span,
     pub peers: Vec<NodeId>,
+    /// A third holder would decide it.
+    pub is_split: bool,
     since: Time,
     /// Some of them had no strike before.
     is_first: bool,
@@ -117,8 +119,9 @@ impl Audit {
                     let reader = scene.pipeline.route().iter().find(|hop| hop.span.start == boundary);
                     misfeeding(scene, boundary, reader.map(|hop| (hop.peer, hop.span)), is_deep)
                 }
+                None if let Some(finding) = loose_end(scene, is_deep) => finding,
                 None => {
-                    self.leave_mute_hop(scene);
+                    self.leave_mute_replica(scene);
                     return Ruling::Wait;
                 }
             },
@@ -156,13 +159,15 @@ impl Audit {
 
     /// Notes that none of these `peers` may come to serve further blocks unchecked, however the other holders go.
     pub(super) fn note_parties(&mut self, scene: &mut Scene<'_>, peers: &[NodeId]) {
-        let Scene { now, shared, .. } = scene;
+        let Scene { now, shared, pipeline, .. } = scene;
         shared.reputation.on_dispute(*now, peers);
         shared.census.invalidate();
         self.distrusted.extend(peers);
         for &peer in peers {
-            let is_alone =
-                |block| [self.sole().of(block), shared.census.sole_holder(block)].contains(&Some(peer));
+            let is_alone = |block| {
+                [self.sole().of(block), shared.census.sole_holder(block)].contains(&Some(peer))
+                    || pipeline.ledger.rests_on().iter().any(|hop| hop.0 == peer && hop.1.contains(block))
+            };
             let all = Span::new(0, shared.config.model.blocks);
             let alone = SoleHolders::new(all, |block| is_alone(block).then_some(peer));
             let held_alone = Vec::from_iter(alone.iter().map(|(_, span)| span));
@@ -182,7 +187,7 @@ impl Audit {
         let now = scene.now;
         if self.question.as_ref().is_none_or(|it| it.peers != peers) {
             tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, "the delivered tokens are in question");
-            self.test.repeat_if_over(now);
+            self.test.repeat_without(now, |peer| scene.shared.detector.is_suspect(peer));
             self.test_at = now;
             scene.shared.discovery.refresh(now);
             scene.pipeline.set_disputants(now, (!peers.is_empty()).then(|| (blocks, peers.clone())));
@@ -229,10 +234,11 @@ impl Audit {
         let is_rematch = !is_first && barred.is_empty();
         if is_rematch && !self.rematches.is_due(now, &mut self.test, have_passed) {
             return Ruling::Wait;
-        } else if is_rematch {
-            self.rematches.on_try();
         }
         let starts_anew = is_rematch || finding.is_deep && !barred.iter().any(|peer| peers.contains(peer));
+        if starts_anew {
+            self.rematches.on_try();
+        }
         let are_spoilt = |peer, span: Span| {
             barred.contains(&peer)
                 || finding.spoilt.is_some_and(|it| it.0 == peer && it.1.overlaps(span))
@@ -240,6 +246,7 @@ impl Audit {
         };
         scene.pipeline.close_spoilt(now, scene.shared, scene.progress, are_spoilt);
         self.dispute.iter_mut().for_each(|it| it.is_retried = true);
+        scene.pipeline.set_disputants(now, None);
         self.take_back(scene)
     }
 
@@ -256,6 +263,7 @@ impl Audit {
         self.dispute = Some(Dispute {
             blocks,
             peers: peers.clone(),
+            is_split,
             since: now,
             is_first,
             is_retried: false,
@@ -263,14 +271,16 @@ impl Audit {
         });
     }
 
-    /// Does without a hop that has passed a row on, and for some time has answered its specs and sent no receipt for it.
-    fn leave_mute_hop(&mut self, scene: &mut Scene<'_>) {
+    /// Does without a replica that has computed a row, and for some time has answered its specs and sent no receipt for it.
+    fn leave_mute_replica(&mut self, scene: &mut Scene<'_>) {
         let (now, released, detector) = (scene.now, scene.progress.released, &scene.shared.detector);
         let is_mute = |it: &&Replica| {
-            it.purpose == Purpose::Route
-                && it.receipted <= released.position
-                && it.progress(scene.progress.length()).1 > released.position
-                && !detector.is_suspect(it.peer())
+            let has_computed = match it.purpose {
+                Purpose::Route => !released.has_tokens || it.progress(scene.progress.length()).1 > released.position,
+                Purpose::Witness => it.has_said_it_computed(released.position),
+                _ => false,
+            };
+            has_computed && it.receipted <= released.position && !detector.is_suspect(it.peer())
         };
         let is_late = released.waiting_since.is_some_and(|since| now - since >= PARTITION_PERIOD);
         let mute =
@@ -282,13 +292,36 @@ impl Audit {
             self.mute = Some((epoch, since));
             return;
         }
-        tracing::debug!(session = scene.progress.id.0, ?peer, "a hop sends no receipts");
+        tracing::debug!(session = scene.progress.id.0, ?peer, "a replica sends no receipts");
         self.strikes.add_proven(&[peer]);
         let barred = self.bar(scene);
         scene
             .pipeline
             .close_spoilt(now, scene.shared, scene.progress, |it, _| it == peer || barred.contains(&it));
     }
+}
+
+/// The first replica whose inputs for a position that is late are not the outputs of those before it. The ledger cannot tell that from a
+/// missing receipt where only one way passes the boundary.
+fn loose_end(scene: &Scene<'_>, is_deep: bool) -> Option<Finding> {
+    let released = scene.progress.released;
+    released.waiting_since.filter(|&since| scene.now - since >= NOTABLE_PAUSE)?;
+    let loose = scene.pipeline.ledger.loose_ends(scene.progress.tokens.hash_at(released.position));
+    let in_chains = || scene.pipeline.replicas().filter(|it| matches!(it.purpose, Purpose::Route | Purpose::Witness));
+    let is_loose = |it: &Replica| loose.contains(&(it.peer(), it.span));
+    let reader = in_chains().filter(|it| is_loose(it)).min_by_key(|it| it.span)?;
+    let boundary = reader.span.start;
+    let before = || in_chains().filter(|it| it.span.end == boundary);
+    let mut sources = in_chains().filter(|it| it.span.end == boundary || reader.source() == Some(it.id.epoch));
+    if before().next().is_none() || sources.any(|it| it.receipted <= released.position) {
+        return None;
+    }
+    let mut finding = misfeeding(scene, boundary, Some((reader.peer(), reader.span)), is_deep);
+    finding.peers.extend(before().map(Replica::peer));
+    finding.peers.sort_unstable();
+    finding.peers.dedup();
+    finding.blocks = before().map(|it| it.span).fold(finding.blocks, Span::hull);
+    Some(finding)
 }
 
 /// The rows at a `boundary` have been false on their way to a `reader`, or else to the client.

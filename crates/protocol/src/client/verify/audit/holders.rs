@@ -14,7 +14,8 @@ use crate::{NodeId, Span, Time};
 impl Audit {
     /// The first blocks that have a holder, and need one more that the session may use: as a hop, as a witness, or to decide a dispute.
     pub fn missing_holder(&self, shared: &Shared, pipeline: &Pipeline) -> Option<Span> {
-        let disputed = self.disputed_blocks();
+        let split = self.dispute.as_ref().filter(|it| it.is_split).map(|it| it.blocks);
+        let disputed = self.question.as_ref().map(|it| it.blocks).or(split);
         let needed =
             |block| self.needed(block).max(3 * usize::from(disputed.is_some_and(|it| it.contains(block))));
         let serves = |it: &&Replica| it.is_granted() && !shared.detector.is_suspect(it.peer());

@@ -39,7 +39,7 @@ pub(super) struct Audit {
     rematches: Rematches,
     /// When held tokens were last taken back.
     taken_back_at: Option<Time>,
-    /// The first hop that owes a receipt for a row that it has passed on, by its epoch, and since when.
+    /// The first replica that owes a receipt for a row that it has computed, by its epoch, and since when.
     mute: Option<(u32, Time)>,
     strikes: Strikes,
     /// The peers that its client has convicted, and whether each has had a part in this session.
@@ -132,8 +132,9 @@ impl Audit {
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, pipeline: &Pipeline, error: GenerateError) -> GenerateError {
         let lack = || self.missing_holder(shared, pipeline).map(|blocks| GenerateError::NoWitness { blocks });
-        let dispute =
-            || self.disputed_blocks().map(|blocks| GenerateError::Contradiction { boundary: blocks.end });
+        // A sole holder that differs from itself may have done so before.
+        let is_unchecked = |blocks: &Span| pipeline.ledger.rests_on().iter().any(|hop| hop.1.overlaps(*blocks));
+        let dispute = || self.disputed_blocks().filter(is_unchecked).map(|it| GenerateError::Contradiction { boundary: it.end });
         match error {
             GenerateError::Busy { .. } => {
                 self.objection(shared, pipeline).or_else(lack).or_else(dispute).unwrap_or(error)
@@ -150,6 +151,11 @@ impl Audit {
         (is_convicted || pipeline.ledger.is_shaken())
             .then_some(GenerateError::Disproved)
             .or_else(contradicted)
+    }
+
+    /// A replica may have been granted, whose peer has yet to take the test.
+    pub fn on_status(&mut self, now: Time) {
+        self.test_at = now;
     }
 
     pub fn on_answers(&mut self, now: Time, from: NodeId, asked: Time, first: u16, hashes: &[u64]) {
@@ -208,14 +214,9 @@ impl Audit {
         Ok(if is_uneasy { self.count_at } else { now + LEASE })
     }
 
-    /// Sets the known-answer test to the peers that have its replicas, unless they are all sole holders and there has been no dispute.
-    pub fn set_test(&mut self, scene: &mut Scene<'_>) -> Option<Time> {
-        let (sole, pipeline) = (&self.unverified.sole, &*scene.pipeline);
-        let is_alone =
-            || pipeline.replicas().all(|it| !it.is_witness() && (!it.is_active() || sole.has(it.peer())));
-        if !sole.is_empty() && self.distrusted.is_empty() && !self.is_in_dispute() && is_alone() {
-            return None;
-        }
+    /// Sets the known-answer test to the peers that have its replicas. Says when to be called again.
+    pub fn set_test(&mut self, scene: &mut Scene<'_>) -> Time {
+        let pipeline = &*scene.pipeline;
         if scene.now >= self.test_at {
             let membership = scene.shared.discovery.membership();
             let parties = self
@@ -228,7 +229,7 @@ impl Audit {
                 pipeline.replicas().filter(|it| it.is_granted()).map(|it| &it.advert).chain(&parties);
             self.test_at = self.test.ask(scene.now, scene.shared, adverts.map(|it| &**it));
         }
-        Some(self.test_at)
+        self.test_at
     }
 
     /// What the user has yet to hear of: liars, and unverified blocks.
@@ -269,6 +270,9 @@ impl Audit {
         if let Some(blocks) = missing {
             scene.shared.discovery.refresh(now);
             scene.shared.probe_silent_holders(now, blocks);
+            if scene.progress.request.trusts_sole_holders {
+                reputation::have_proven(now, scene.shared);
+            }
         }
         if missing.is_some() || scene.pipeline.meets_a_shortage() || !self.sole().is_empty() {
             reputation::retest(now, scene.shared);
