@@ -23,7 +23,7 @@ use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
 use crate::limits::SEARCH_PERIOD;
 use crate::time::from_ms;
-use crate::{Class, NodeId, Span, Time};
+use crate::{NodeId, Span, Time};
 
 pub(super) struct Witnesses {
     /// When they are planned next.
@@ -31,10 +31,7 @@ pub(super) struct Witnesses {
     pub state: RouteState,
     /// What the last plan failed for, if tokens wait for that.
     pub shortage: Option<Shortage>,
-    /// How urgent the next witnesses' catching up is.
-    pub next_class: Class,
-    /// What a step should take through them, and their last repair.
-    step_ms: f32,
+    /// What their prefill or their last repair should take.
     catch_up_ms: f32,
     /// The blocks that need a further witness, and the peers that it must not be on.
     disputed: Option<(Span, Vec<NodeId>)>,
@@ -54,8 +51,6 @@ impl Witnesses {
             due: None,
             state: RouteState::default(),
             shortage: None,
-            next_class: Class::Background,
-            step_ms: f32::INFINITY,
             catch_up_ms: 0.0,
             disputed: None,
             deserted: Vec::new(),
@@ -70,11 +65,6 @@ impl Witnesses {
     pub fn on_start(&mut self, now: Time) {
         self.poller.rest(now, from_ms(self.catch_up_ms));
     }
-
-    /// Whether the replicas that they have left may yet be needed.
-    pub fn is_unsettled(&self) -> bool {
-        self.state.is_repairing() || self.disputed.is_some() || self.next_class == Class::Repair
-    }
 }
 
 impl Pipeline {
@@ -84,8 +74,12 @@ impl Pipeline {
 
     /// The same without any that have become hops, and have yet to be replaced.
     pub fn present_witnesses(&self) -> impl Iterator<Item = (NodeId, Span)> {
-        let is_hop = |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
-        let present = self.witnesses().iter().filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
+        let is_hop =
+            |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
+        let present = self
+            .witnesses()
+            .iter()
+            .filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
         present.map(|it| (it.peer, it.span))
     }
 
@@ -110,6 +104,11 @@ impl Pipeline {
             self.witnesses.due = Some(self.witnesses.due.map_or(time, |at| at.min(time)));
             self.reconcile_at = self.reconcile_at.min(time);
         }
+    }
+
+    /// Whether tokens wait for other witnesses than there were, so that the replicas which those have left may yet be needed.
+    pub(super) fn are_witnesses_unsettled(&self) -> bool {
+        self.witnesses.state.is_repairing() || self.witnesses.disputed.is_some() || self.replicas.has_hedge()
     }
 
     /// Whether a newcomer's target has witnesses that have all been granted, or needs none.
@@ -192,22 +191,19 @@ impl Pipeline {
 
     fn plan_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, hops: &[Hop]) {
         let state = &self.witnesses.state;
-        let is_behind =
-            self.replicas.witnessing().flatten().any(|it| !it.is_warm(progress.released.position));
         let stage = match () {
             () if self.route().is_empty() => Stage::Newcomer,
             () if state.is_broken() => Stage::Broken,
-            () if state.is_repairing() || is_behind || !progress.released.has_tokens => Stage::CatchingUp,
+            () if state.is_repairing() || !progress.released.has_tokens => Stage::CatchingUp,
             () => Stage::Running,
         };
         let expected_back = self.replicas.expected_back(now, shared);
-        let situation =
-            Situation { stage, expected_back, token_ms: self.witnesses.step_ms, ..Situation::default() };
+        let situation = Situation { stage, expected_back, ..Situation::default() };
         // What is reserved for a sole holder binds only the hops.
         let excluded = &Exclusions { peers: self.excluded.peers.clone(), ..Exclusions::default() };
         let context = Context { excluded, is_broken: stage == Stage::Broken, ..self.context() };
         let search = Search { now, shared, progress, context, situation };
-        let (finding, step_ms) = WitnessSearch {
+        let finding = WitnessSearch {
             search,
             hops,
             disputed: self.witnesses.disputed.as_ref(),
@@ -215,11 +211,10 @@ impl Pipeline {
         }
         .decide();
         shared.plans_made += 1;
-        self.witnesses.step_ms = step_ms.unwrap_or(self.witnesses.step_ms);
         match finding {
             Finding::Wait(until) => self.reconsider_witnesses(until),
             Finding::Keep => {
-                (self.witnesses.shortage, self.witnesses.next_class) = (None, Class::Background);
+                self.witnesses.shortage = None;
                 self.replicas.set_witnesses(self.witnesses().to_vec(), Vec::new());
             }
             Finding::Lack(shortage) => {
@@ -240,7 +235,7 @@ impl Pipeline {
         plan: Plan,
         stage: Stage,
     ) {
-        let Plan { witnesses, class, catch_up_ms } = plan;
+        let Plan { witnesses, catch_up_ms } = plan;
         self.note_tries(now, &witnesses);
         let chain = self.replicas.witnesses_for(now, shared, progress, witnesses);
         if chain != self.replicas.next_witnesses && chain != self.witnesses() {
@@ -249,23 +244,19 @@ impl Pipeline {
             tracing::debug!(
                 session = progress.id.0,
                 length = progress.length(),
-                ?class,
-                catch_up_ms,
+                ?catch_up_ms,
                 ?new,
                 "planned witnesses"
             );
             self.standbys.on_missing(now);
         }
         self.witnesses.shortage = None;
-        if class == Class::Repair {
-            self.witnesses.catch_up_ms = catch_up_ms;
-        }
+        self.witnesses.catch_up_ms = catch_up_ms.unwrap_or(self.witnesses.catch_up_ms);
         if stage.has_route() {
-            self.witnesses.next_class = class;
+            self.replicas.are_next_awaited = catch_up_ms.is_some();
             let next = if chain == self.witnesses() { Vec::new() } else { chain };
             self.replicas.set_witnesses(self.witnesses().to_vec(), next);
         } else {
-            self.witnesses.next_class = Class::Background;
             self.replicas.set_witnesses(chain, Vec::new());
             self.witnesses.state.on_switch(now, stage == Stage::Broken);
         }

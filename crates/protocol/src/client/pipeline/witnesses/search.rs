@@ -6,10 +6,11 @@ use crate::client::pipeline::choices::Choices;
 use crate::client::pipeline::replan::{Decision, Search, Shortage, Stage};
 use crate::client::pipeline::replicas::Chosen;
 use crate::client::planner::Urgency;
+use crate::client::replica::Replica;
 use crate::limits::NOTABLE_PAUSE;
 use crate::routing::Path;
 use crate::time::to_ms;
-use crate::{Class, NodeId, Role, Span, Time};
+use crate::{NodeId, Role, Span, Time};
 
 pub(super) enum Finding {
     /// The present witnesses are as they should be.
@@ -22,9 +23,8 @@ pub(super) enum Finding {
 
 pub(super) struct Plan {
     pub witnesses: Vec<Chosen>,
-    /// How urgent their catching up is, and how long that should take.
-    pub class: Class,
-    pub catch_up_ms: f32,
+    /// How long they should take to catch up, if tokens wait for that.
+    pub catch_up_ms: Option<f32>,
 }
 
 /// One look at the choices. The stage of its `search` is that of the witnesses.
@@ -39,17 +39,14 @@ pub(super) struct WitnessSearch<'a> {
 }
 
 impl<'a> WitnessSearch<'a> {
-    /// Also gives what a step should take through the present witnesses, unless they are to be replaced for that.
-    pub fn decide(&self) -> (Finding, Option<f32>) {
+    pub fn decide(&self) -> Finding {
         let Search { context, situation, .. } = self.search;
         let own = self.choices(None);
         let present = own.path_of(&context.replicas.witnesses).filter(|_| situation.stage.has_route());
-        let Some(present) = present else { return (self.urgent(), None) };
-        let step_ms = own.planner().token_ms(&present);
-        let is_slow = own.is_troubled(&present) || situation.is_degraded(step_ms);
-        match (is_slow || situation.stage == Stage::CatchingUp).then(|| self.urgent()) {
-            Some(Finding::Keep) | None if situation.stage == Stage::Running => (self.recut(), Some(step_ms)),
-            finding => (finding.unwrap_or(Finding::Keep), None),
+        let finding = if present.is_some_and(|it| own.are_kept(&it)) { Finding::Keep } else { self.urgent() };
+        match finding {
+            Finding::Keep if situation.stage == Stage::Running => self.recut(),
+            finding => finding,
         }
     }
 
@@ -72,7 +69,7 @@ impl<'a> WitnessSearch<'a> {
                 Finding::Keep
             }
             Some(best) => {
-                Finding::Chain(Plan { witnesses: choices.hops(&best), class: Class::Repair, catch_up_ms })
+                Finding::Chain(Plan { witnesses: choices.hops(&best), catch_up_ms: Some(catch_up_ms) })
             }
             None => match self.search.lack(&choices, is_hopeless) {
                 Decision::Lack(blocks, shortage) => {
@@ -95,13 +92,10 @@ impl<'a> WitnessSearch<'a> {
         }
         let is_worth_it = !shared.lag.is_busy() || !self.deserted.is_empty();
         let mut choices = self.choices(is_worth_it.then_some((Role::Standby, false)));
+        choices.keep(Replica::is_witness);
         choices.make_last_resorts(|it| !is_fit(it.advert.contact.id, it.span));
         self.best(&mut choices, Urgency::Migration).map_or(Finding::Keep, |best| {
-            Finding::Chain(Plan {
-                witnesses: choices.hops(&best),
-                class: Class::Background,
-                catch_up_ms: 0.0,
-            })
+            Finding::Chain(Plan { witnesses: choices.hops(&best), catch_up_ms: None })
         })
     }
 
@@ -110,7 +104,8 @@ impl<'a> WitnessSearch<'a> {
         let Search { now, shared, progress, context, .. } = self.search;
         let mut choices = Choices::new(now, shared, progress, context);
         if let Some((role, even_if_full)) = holders {
-            let disputants = self.disputed.iter().flat_map(|(blocks, peers)| peers.iter().map(|&peer| (peer, *blocks)));
+            let disputants =
+                self.disputed.iter().flat_map(|(blocks, peers)| peers.iter().map(|&peer| (peer, *blocks)));
             choices.unfit = self.hops.iter().map(|it| (it.peer, it.span)).chain(disputants).collect();
             choices.add_holders(context.blocks, role, even_if_full);
         }
@@ -124,6 +119,13 @@ impl<'a> WitnessSearch<'a> {
         if let Some((blocks, peers)) = self.disputed {
             peers.iter().for_each(|&peer| choices.leave_out_blocks(peer, *blocks));
         }
+        // Only a witness that is in trouble is weighed against others. Any change uses up a spare, and holds tokens up for a moment.
+        choices.keep(|it| {
+            let step_ms = shared.cost_model.predict(&it.advert, progress.length(), 0.0).step(it.span);
+            context.replicas.is_witnessing(it)
+                && it.is_warm(progress.released.position)
+                && step_ms < progress.pace_ms
+        });
         choices
     }
 
@@ -135,7 +137,11 @@ impl<'a> WitnessSearch<'a> {
     fn best(&self, choices: &mut Choices<'_>, urgency: Urgency) -> Option<Path> {
         let replicas = self.search.context.replicas;
         loop {
-            let current = choices.path_of(&replicas.next_witnesses).or(choices.path_of(&replicas.witnesses));
+            // Those that only fill in the background have no head start worth the name.
+            let next = choices
+                .path_of(&replicas.next_witnesses)
+                .filter(|_| replicas.has_hedge() || urgency == Urgency::Migration);
+            let current = next.or(choices.path_of(&replicas.witnesses));
             let current = current.filter(|it| self.unfit(choices, it).is_none());
             let best = choices.planner().chain(urgency, current.as_ref())?;
             let Some(unfit) = self.unfit(choices, &best) else { return Some(best) };

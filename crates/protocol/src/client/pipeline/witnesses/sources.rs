@@ -62,7 +62,7 @@ fn reads_route(
             let missing = (length - reader.progress(length).0) as f32;
             let send_ms = |it: &Replica, streams: f32| {
                 let row_ms = shared.cost_model.row_send_ms(&it.advert, length, reader.advert.coordinates);
-                streams * missing * row_ms
+                streams * missing * row_ms + shared.cost_model.load(&it.advert).uplink_queue_ms
             };
             // A hop that is not ready has the same rows to send to the next hop.
             let streams = if is_ready(hop) { 1.0 } else { STREAMS_PER_STEP };

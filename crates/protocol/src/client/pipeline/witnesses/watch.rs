@@ -69,7 +69,8 @@ impl Pipeline {
 
     fn poll_witnesses(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, since: Time) {
         let (position, length) = (progress.released.position, progress.length());
-        let owing = || self.replicas.iter().filter(|it| owes(it, position));
+        let is_awaited = |it: &&Replica| !it.is_witness() || self.replicas.is_awaited_witness(it);
+        let owing = || self.replicas.iter().filter(|it| owes(it, position)).filter(is_awaited);
         // The first poll asks only where the step is. The others wait for their inputs.
         let is_wide = self.witnesses.poller.is_repeat(position) || !progress.released.has_tokens;
         let is_fed = |it: &Replica| {

@@ -276,7 +276,9 @@ impl Audit {
         let (now, released, detector) = (scene.now, scene.progress.released, &scene.shared.detector);
         let is_mute = |it: &&Replica| {
             let has_computed = match it.purpose {
-                Purpose::Route => !released.has_tokens || it.progress(scene.progress.length()).1 > released.position,
+                Purpose::Route => {
+                    !released.has_tokens || it.progress(scene.progress.length()).1 > released.position
+                }
                 Purpose::Witness => it.has_said_it_computed(released.position),
                 _ => false,
             };
@@ -307,12 +309,14 @@ fn loose_end(scene: &Scene<'_>, is_deep: bool) -> Option<Finding> {
     let released = scene.progress.released;
     released.waiting_since.filter(|&since| scene.now - since >= NOTABLE_PAUSE)?;
     let loose = scene.pipeline.ledger.loose_ends(scene.progress.tokens.hash_at(released.position));
-    let in_chains = || scene.pipeline.replicas().filter(|it| matches!(it.purpose, Purpose::Route | Purpose::Witness));
+    let in_chains =
+        || scene.pipeline.replicas().filter(|it| matches!(it.purpose, Purpose::Route | Purpose::Witness));
     let is_loose = |it: &Replica| loose.contains(&(it.peer(), it.span));
     let reader = in_chains().filter(|it| is_loose(it)).min_by_key(|it| it.span)?;
     let boundary = reader.span.start;
     let before = || in_chains().filter(|it| it.span.end == boundary);
-    let mut sources = in_chains().filter(|it| it.span.end == boundary || reader.source() == Some(it.id.epoch));
+    let mut sources =
+        in_chains().filter(|it| it.span.end == boundary || reader.source() == Some(it.id.epoch));
     if before().next().is_none() || sources.any(|it| it.receipted <= released.position) {
         return None;
     }

@@ -133,8 +133,13 @@ impl Audit {
     pub fn explain(&self, shared: &Shared, pipeline: &Pipeline, error: GenerateError) -> GenerateError {
         let lack = || self.missing_holder(shared, pipeline).map(|blocks| GenerateError::NoWitness { blocks });
         // A sole holder that differs from itself may have done so before.
-        let is_unchecked = |blocks: &Span| pipeline.ledger.rests_on().iter().any(|hop| hop.1.overlaps(*blocks));
-        let dispute = || self.disputed_blocks().filter(is_unchecked).map(|it| GenerateError::Contradiction { boundary: it.end });
+        let is_unchecked =
+            |blocks: &Span| pipeline.ledger.rests_on().iter().any(|hop| hop.1.overlaps(*blocks));
+        let dispute = || {
+            self.disputed_blocks()
+                .filter(is_unchecked)
+                .map(|it| GenerateError::Contradiction { boundary: it.end })
+        };
         match error {
             GenerateError::Busy { .. } => {
                 self.objection(shared, pipeline).or_else(lack).or_else(dispute).unwrap_or(error)
