@@ -2,11 +2,12 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 60
+## Open: 63
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
+- [A newcomer goes on unverified while an older answer waits for a second holder](admission-a-newcomer-passes-a-verified-answer-that-lacks-a-holder.md)
 - [On very slow peers, a long prompt can wait far longer than its queue explains](admission-a-prompt-that-moves-loses-its-turn.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [A prompt whose peer slows down has neither a token nor a refusal in 30 s](admission-a-slowed-prompt-is-not-refused.md)
@@ -57,9 +58,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [A sound holder that contradicted a faulty one, now dead, is barred](verifying-a-dead-faulty-holder-bars-its-successor.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
+- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)

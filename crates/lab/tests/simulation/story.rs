@@ -74,7 +74,10 @@ impl Story {
         let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
         let scenario = Scenario::parse(&text, &settings).unwrap();
         let options = Options {
-            run: RunOptions { strategy: Strategy { witnesses: strategy.witnesses || has_witnesses(), ..strategy }, settle_s: None },
+            run: RunOptions {
+                strategy: Strategy { witnesses: strategy.witnesses || has_witnesses(), ..strategy },
+                settle_s: None,
+            },
             trace: traced_nodes(),
             redraw: crate::known_issues::redraw(),
             ..Options::default()

@@ -89,7 +89,9 @@ impl KnownAnswers {
         self.earlier.clear();
         for (block, answer) in (0..).zip(&mut self.blocks) {
             if let Answer::Open(said) = answer {
-                self.earlier.extend(said.extract_if(.., |it| !is_silent(it.0)).map(|(peer, hash)| ((peer, block), hash)));
+                self.earlier.extend(
+                    said.extract_if(.., |it| !is_silent(it.0)).map(|(peer, hash)| ((peer, block), hash)),
+                );
             }
         }
     }

@@ -76,8 +76,10 @@ impl Reputation {
 
     pub(super) fn convict(&mut self, now: Time, peer: NodeId, known: FxHashMap<u16, u64>) {
         self.disputed.insert(peer, (now, true));
-        self.convicted
-            .insert(peer, Conviction { known, is_proven: self.is_proven(peer), mistake: None, failed: now, asked: now });
+        self.convicted.insert(
+            peer,
+            Conviction { known, is_proven: self.is_proven(peer), mistake: None, failed: now, asked: now },
+        );
         if self.convicted.len() > MOST_DISPUTANTS
             && let Some((_, oldest)) = self.convicted.iter().map(|(&peer, it)| (it.failed, peer)).min()
         {

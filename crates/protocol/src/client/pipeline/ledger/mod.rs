@@ -168,7 +168,11 @@ impl Ledger {
     pub fn loose_ends(&self, tokens: RunningHash) -> Vec<(NodeId, Span)> {
         let receipts = self.waiting.front().map_or(&[][..], |it| &it.receipts);
         let ways = Ways::new(receipts, tokens, |_| true);
-        receipts.iter().filter(|it| !ways.lead_to((it.span.start, it.input))).map(|it| (it.peer, it.span)).collect()
+        receipts
+            .iter()
+            .filter(|it| !ways.lead_to((it.span.start, it.input)))
+            .map(|it| (it.peer, it.span))
+            .collect()
     }
 
     /// Drops the receipts that `are_void`, by peer and blocks, except those of the delivered tokens.
@@ -245,7 +249,8 @@ impl Sheet {
 impl Confirmed {
     /// Marks the receipts on the ways to the `rows` as proven, but for those of sole holders with no other beside them.
     fn new(mut sheet: Sheet, tokens: RunningHash, rows: Vec<Point>) -> Confirmed {
-        let (ways, mut used) = (Ways::new(&sheet.receipts, tokens, |_| true), leading_to(&sheet.receipts, rows.clone()));
+        let (ways, mut used) =
+            (Ways::new(&sheet.receipts, tokens, |_| true), leading_to(&sheet.receipts, rows.clone()));
         used.retain(|&index| ways.lead_to((sheet.receipts[index].span.start, sheet.receipts[index].input)));
         drop(ways);
         let mut rests_on = Vec::new();

@@ -84,8 +84,12 @@ impl Pipeline {
 
     /// The same without any that have become hops, and have yet to be replaced.
     pub fn present_witnesses(&self) -> impl Iterator<Item = (NodeId, Span)> {
-        let is_hop = |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
-        let present = self.witnesses().iter().filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
+        let is_hop =
+            |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
+        let present = self
+            .witnesses()
+            .iter()
+            .filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
         present.map(|it| (it.peer, it.span))
     }
 

@@ -106,7 +106,8 @@ impl<'a> WitnessSearch<'a> {
         let Search { now, shared, progress, context, .. } = self.search;
         let mut choices = Choices::new(now, shared, progress, context);
         if let Some((role, even_if_full)) = holders {
-            let disputants = self.disputed.iter().flat_map(|(blocks, peers)| peers.iter().map(|&peer| (peer, *blocks)));
+            let disputants =
+                self.disputed.iter().flat_map(|(blocks, peers)| peers.iter().map(|&peer| (peer, *blocks)));
             choices.unfit = self.hops.iter().map(|it| (it.peer, it.span)).chain(disputants).collect();
             choices.add_holders(context.blocks, role, even_if_full);
         }

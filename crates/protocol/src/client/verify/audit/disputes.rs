@@ -116,8 +116,10 @@ impl Audit {
             Verdict::Misfed { boundary, reader } => misfeeding(scene, boundary, reader, is_deep),
             Verdict::Open | Verdict::Confirmed => match scene.pipeline.dispute.map(|it| it.boundary()) {
                 Some(boundary) => {
-                    let reader = scene.pipeline.route().iter().find(|hop| hop.span.start == boundary);
-                    misfeeding(scene, boundary, reader.map(|hop| (hop.peer, hop.span)), is_deep)
+                    let is_reader = |it: &&Replica| it.purpose == Purpose::Route && it.span.start == boundary;
+                    let reader = scene.pipeline.replicas().find(is_reader);
+                    let is_unproven = reader.is_some_and(|it| it.receipted <= scene.pipeline.ledger.first());
+                    misfeeding(scene, boundary, reader.map(|it| (it.peer(), it.span)), is_deep || is_unproven)
                 }
                 None if let Some(finding) = loose_end(scene, is_deep) => finding,
                 None => {
@@ -231,11 +233,12 @@ impl Audit {
         dispute.next_look = now + PARTITION_PERIOD;
         let is_first = dispute.is_first;
         let barred = self.bar(scene);
-        let is_rematch = !is_first && barred.is_empty();
+        let is_rematch = !is_first && barred.iter().all(|peer| self.done_without.contains(peer));
         if is_rematch && !self.rematches.is_due(now, &mut self.test, have_passed) {
             return Ruling::Wait;
         }
         let starts_anew = is_rematch || finding.is_deep && !barred.iter().any(|peer| peers.contains(peer));
+        self.done_without.extend(&barred);
         if starts_anew {
             self.rematches.on_try();
         }
@@ -276,7 +279,9 @@ impl Audit {
         let (now, released, detector) = (scene.now, scene.progress.released, &scene.shared.detector);
         let is_mute = |it: &&Replica| {
             let has_computed = match it.purpose {
-                Purpose::Route => !released.has_tokens || it.progress(scene.progress.length()).1 > released.position,
+                Purpose::Route => {
+                    !released.has_tokens || it.progress(scene.progress.length()).1 > released.position
+                }
                 Purpose::Witness => it.has_said_it_computed(released.position),
                 _ => false,
             };
@@ -307,12 +312,14 @@ fn loose_end(scene: &Scene<'_>, is_deep: bool) -> Option<Finding> {
     let released = scene.progress.released;
     released.waiting_since.filter(|&since| scene.now - since >= NOTABLE_PAUSE)?;
     let loose = scene.pipeline.ledger.loose_ends(scene.progress.tokens.hash_at(released.position));
-    let in_chains = || scene.pipeline.replicas().filter(|it| matches!(it.purpose, Purpose::Route | Purpose::Witness));
+    let in_chains =
+        || scene.pipeline.replicas().filter(|it| matches!(it.purpose, Purpose::Route | Purpose::Witness));
     let is_loose = |it: &Replica| loose.contains(&(it.peer(), it.span));
     let reader = in_chains().filter(|it| is_loose(it)).min_by_key(|it| it.span)?;
     let boundary = reader.span.start;
     let before = || in_chains().filter(|it| it.span.end == boundary);
-    let mut sources = in_chains().filter(|it| it.span.end == boundary || reader.source() == Some(it.id.epoch));
+    let mut sources =
+        in_chains().filter(|it| it.span.end == boundary || reader.source() == Some(it.id.epoch));
     if before().next().is_none() || sources.any(|it| it.receipted <= released.position) {
         return None;
     }

@@ -37,6 +37,8 @@ pub(super) struct Audit {
     question: Option<Question>,
     /// Those since the last token.
     rematches: Rematches,
+    /// The peers that have been barred for a new try since then.
+    done_without: FxHashSet<NodeId>,
     /// When held tokens were last taken back.
     taken_back_at: Option<Time>,
     /// The first replica that owes a receipt for a row that it has computed, by its epoch, and since when.
@@ -83,6 +85,7 @@ impl Audit {
             dispute: None,
             question: None,
             rematches: Rematches::default(),
+            done_without: FxHashSet::default(),
             taken_back_at: None,
             mute: None,
             strikes: Strikes::default(),
@@ -133,8 +136,13 @@ impl Audit {
     pub fn explain(&self, shared: &Shared, pipeline: &Pipeline, error: GenerateError) -> GenerateError {
         let lack = || self.missing_holder(shared, pipeline).map(|blocks| GenerateError::NoWitness { blocks });
         // A sole holder that differs from itself may have done so before.
-        let is_unchecked = |blocks: &Span| pipeline.ledger.rests_on().iter().any(|hop| hop.1.overlaps(*blocks));
-        let dispute = || self.disputed_blocks().filter(is_unchecked).map(|it| GenerateError::Contradiction { boundary: it.end });
+        let is_unchecked =
+            |blocks: &Span| pipeline.ledger.rests_on().iter().any(|hop| hop.1.overlaps(*blocks));
+        let dispute = || {
+            self.disputed_blocks()
+                .filter(is_unchecked)
+                .map(|it| GenerateError::Contradiction { boundary: it.end })
+        };
         match error {
             GenerateError::Busy { .. } => {
                 self.objection(shared, pipeline).or_else(lack).or_else(dispute).unwrap_or(error)
@@ -247,6 +255,7 @@ impl Audit {
     fn on_confirmed(&mut self, scene: &mut Scene<'_>) {
         self.end_dispute(scene);
         (self.rematches, self.mute) = (Rematches::default(), None);
+        self.done_without.clear();
         let reputation = &mut scene.shared.reputation;
         if !(self.disputants.is_empty() && reputation.disputants.is_empty()) {
             let checked = Vec::from_iter(scene.pipeline.ledger.checked_peers());
