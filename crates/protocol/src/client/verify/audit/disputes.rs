@@ -86,7 +86,7 @@ impl Audit {
                 Err(GenerateError::Disproved)
             }
             Verdict::Split { blocks, peers } if peers.len() > 1 && unchecked(blocks, &peers).is_some() => {
-                let has_hope = has_third(scene, blocks, &peers);
+                let has_hope = has_third(scene, blocks, &peers, ledger.first());
                 self.question(scene, blocks, peers, has_hope)
             }
             Verdict::Open => {
@@ -227,7 +227,10 @@ impl Audit {
         let round_trip = scene.pipeline.replicas().map(|it| scene.shared.round_trip(&it.advert)).max();
         let patience = LONGEST_DISPUTE.max(DISPUTE_ROUND_TRIPS * round_trip.unwrap_or(Duration::ZERO));
         let is_tested = have_passed(&self.test) || now - dispute.since >= patience;
-        if now < dispute.next_look || finding.is_split && (!is_tested || has_third(scene, blocks, peers)) {
+        if now < dispute.next_look
+            || finding.is_split
+                && (!is_tested || has_third(scene, blocks, peers, scene.progress.released.position))
+        {
             return Ruling::Wait;
         }
         dispute.next_look = now + PARTITION_PERIOD;
@@ -354,12 +357,13 @@ fn misfeeding(scene: &Scene<'_>, boundary: u16, reader: Option<(NodeId, Span)>, 
     Finding { blocks, peers, is_split: false, spoilt: reader.or(source).filter(|_| is_deep), is_deep: false }
 }
 
-/// Whether replicas on other peers than these are at work on all the disputed `blocks`.
-fn has_third(scene: &Scene<'_>, blocks: Span, peers: &[NodeId]) -> bool {
+/// Whether replicas on other peers than these are at work on all the disputed `blocks`, and have yet to pass the `position`.
+fn has_third(scene: &Scene<'_>, blocks: Span, peers: &[NodeId], position: u32) -> bool {
     let is_third = |it: &&Replica| {
         (it.is_witness() || it.is_active())
             && !peers.contains(&it.peer())
             && !scene.shared.detector.is_suspect(it.peer())
     };
-    holes(blocks, scene.pipeline.replicas().filter(is_third).map(|it| it.span)).is_empty()
+    let thirds = || scene.pipeline.replicas().filter(is_third).filter(|it| it.span.overlaps(blocks));
+    holes(blocks, thirds().map(|it| it.span)).is_empty() && thirds().any(|it| it.receipted <= position)
 }
