@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Pipeline, Point};
+use super::{Hop, Pipeline, Point};
 use crate::client::progress::Progress;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
@@ -60,33 +60,54 @@ impl Pipeline {
     }
 
     /// Closes the replicas that `are_spoilt`, and strikes out their receipts. Unless the ledger vouches for one, all that it has ever sent
-    /// is in doubt, and so its readers go too, but for those whose inputs are known from elsewhere.
+    /// is in doubt, and so its readers go too, but for those whose inputs are known from elsewhere. Other readers go back to the last
+    /// confirmed position. True if the route may have had false rows, and so the whole pipeline must be cut back.
     pub fn close_spoilt(
         &mut self,
         now: Time,
         shared: &mut Shared,
         progress: &Progress<'_>,
         are_spoilt: impl Fn(NodeId, Span) -> bool,
-    ) {
+    ) -> bool {
+        let unproven = self.replicas.iter().filter(|it| !self.ledger.vouches_for(it.peer(), it.span));
+        let unproven = Vec::from_iter(unproven.map(|it| it.id.epoch));
         self.ledger.strike(&are_spoilt);
-        let tokens = progress.tokens.hash_at(self.ledger.first());
+        let [first, next] =
+            [self.ledger.first(), progress.released.position].map(|it| progress.tokens.hash_at(it));
         let mut in_order = Vec::from_iter(self.replicas.iter().map(|it| (it.span, it.id.epoch)));
         in_order.sort_unstable();
-        let mut doubted = Vec::new();
+        let (mut closed, mut misled) = (Vec::new(), Vec::new());
         for (span, epoch) in in_order {
             let replica = self.replicas.get(epoch).expect("just seen");
-            let peer = replica.peer();
-            let has_read_one =
-                span.start > 0 && replica.last_source().is_some_and(|it| doubted.contains(&it));
-            if are_spoilt(peer, span) || has_read_one && !self.ledger.links(peer, span, tokens) {
-                doubted.extend((!self.ledger.vouches_for(peer, span)).then_some(epoch));
+            let (peer, source) = (replica.peer(), replica.last_source().filter(|_| span.start > 0));
+            let is_in_doubt = source.is_some_and(|it| closed.contains(&it) && unproven.contains(&it));
+            if are_spoilt(peer, span) || is_in_doubt && !self.ledger.links(peer, span, first) {
                 self.ledger.strike(|other, blocks| other == peer && span.covers(blocks));
                 self.replicas.remove(epoch).close(now, shared, false);
+                closed.push(epoch);
+            } else if source.is_some_and(|it| closed.contains(&it) || misled.contains(&it))
+                && replica.has_rows()
+            {
+                misled.push(epoch);
             }
         }
         self.reconsider_by(now);
         self.reconsider_witnesses(now);
         self.reconsider_standbys(now);
+        let loose = self.ledger.loose_ends(next);
+        let is_spoilt = |it: &Hop| {
+            closed.contains(&it.epoch) || misled.contains(&it.epoch) || loose.contains(&(it.peer, it.span))
+        };
+        if self.route().iter().any(is_spoilt) {
+            return true;
+        }
+        for epoch in misled {
+            let (peer, span) =
+                self.replicas.get(epoch).map(|it| (it.peer(), it.span)).expect("it is not closed");
+            self.ledger.strike(|other, blocks| other == peer && span.covers(blocks));
+            self.replicas.reopen_one(now, shared, epoch, progress.released.position);
+        }
+        false
     }
 
     /// Opens the ring for good, since it may have picked a wrong token. False if it was open.

@@ -46,6 +46,8 @@ struct Confirmed {
     rows: Vec<Point>,
     /// The sole holders that nobody checked.
     rests_on: Vec<(NodeId, Span)>,
+    /// Their receipts.
+    unchecked: Vec<Receipt>,
     /// One of those has been struck out, and no other holder has yet come to the same rows.
     is_shaken: bool,
 }
@@ -147,11 +149,12 @@ impl Ledger {
         sheets.any(|sheet| sheet.receipts.iter().any(|it| it.peer == peer))
     }
 
-    /// Whether the last confirmed position has come through these blocks of a peer, so that its KV cache was right that far.
+    /// Whether the last confirmed position has come through these blocks of a peer, and that has said nothing else of it since.
     pub fn vouches_for(&self, peer: NodeId, span: Span) -> bool {
-        let is_own = |it: &Receipt| it.peer == peer && span.covers(it.span) && it.trust == Trust::Proven;
-        self.last.as_ref().is_some_and(|it| it.sheet.receipts.iter().any(is_own))
-            || self.rests_on().contains(&(peer, span))
+        let Some(last) = &self.last else { return false };
+        let mut own =
+            last.sheet.receipts.iter().filter(|it| it.peer == peer && span.covers(it.span)).peekable();
+        own.peek().is_some() && own.all(|it| last.has_used(it))
     }
 
     /// Whether a way leads to the inputs that a replica says it has had, at the first position that is kept.
@@ -161,7 +164,7 @@ impl Ledger {
         };
         let ways = Ways::new(&sheet.receipts, tokens, |_| true);
         let mut own = sheet.receipts.iter().filter(|it| it.peer == peer && it.span.start == span.start);
-        own.any(|it| ways.lead_to((span.start, it.input)))
+        own.clone().next().is_some() && own.all(|it| ways.lead_to((span.start, it.input)))
     }
 
     /// The receipts for the next position that no way leads to, by peer and blocks, in order.
@@ -177,11 +180,11 @@ impl Ledger {
 
     /// Drops the receipts that `are_void`, by peer and blocks, except those of the delivered tokens.
     pub fn strike(&mut self, are_void: impl Fn(NodeId, Span) -> bool) {
-        let rests_on = self.rests_on().to_vec();
         self.waiting.iter_mut().for_each(|sheet| sheet.retain(|_, it| !are_void(it.peer, it.span)));
         if let Some(last) = &mut self.last {
-            let stands = |it: &Receipt| it.trust == Trust::Proven || rests_on.contains(&(it.peer, it.span));
-            last.sheet.retain(|_, it| stands(it) || !are_void(it.peer, it.span));
+            let mut sheet = std::mem::take(&mut last.sheet);
+            sheet.retain(|_, it| last.has_used(it) || !are_void(it.peer, it.span));
+            last.sheet = sheet;
         }
     }
 
@@ -253,17 +256,23 @@ impl Confirmed {
             (Ways::new(&sheet.receipts, tokens, |_| true), leading_to(&sheet.receipts, rows.clone()));
         used.retain(|&index| ways.lead_to((sheet.receipts[index].span.start, sheet.receipts[index].input)));
         drop(ways);
-        let mut rests_on = Vec::new();
+        let mut unchecked = Vec::new();
         for &index in &used {
             let Receipt { peer, span, trust, .. } = sheet.receipts[index];
             let others = used.iter().map(|&it| &sheet.receipts[it]).filter(|it| it.peer != peer);
             if trust == Trust::Sole && !holes(span, others.map(|it| it.span)).is_empty() {
-                rests_on.push((peer, span));
+                unchecked.push(sheet.receipts[index]);
             } else {
                 sheet.receipts[index].trust = Trust::Proven;
             }
         }
         sheet.is_judged = true;
-        Confirmed { sheet, tokens, rows, rests_on, is_shaken: false }
+        let rests_on = unchecked.iter().map(|it| (it.peer, it.span)).collect();
+        Confirmed { sheet, tokens, rows, rests_on, unchecked, is_shaken: false }
+    }
+
+    /// Whether the token has come by way of a receipt.
+    fn has_used(&self, receipt: &Receipt) -> bool {
+        receipt.trust == Trust::Proven || self.unchecked.contains(receipt)
     }
 }

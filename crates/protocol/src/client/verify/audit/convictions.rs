@@ -1,7 +1,6 @@
 //! How an audit follows its client's [convictions](crate::client::verify::reputation), whichever session's test has brought them about.
 
 use super::{Audit, Scene};
-use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::{NodeId, SessionEvent};
 
@@ -53,15 +52,14 @@ impl Audit {
     /// True if it may have spoilt the held tokens.
     fn drop_liar(&mut self, scene: &mut Scene<'_>, liar: NodeId, is_caught: bool) -> bool {
         let pipeline = &*scene.pipeline;
-        let has_computed = |it: &Replica| it.purpose == Purpose::Route || it.is_witness() && it.has_rows();
-        let is_spoilt = pipeline.ledger.names(liar)
-            || pipeline.replicas().any(|it| it.peer() == liar && has_computed(it));
-        let has_a_part = is_caught || is_spoilt || pipeline.replicas().any(|it| it.peer() == liar);
+        let has_a_part =
+            is_caught || pipeline.ledger.names(liar) || pipeline.replicas().any(|it| it.peer() == liar);
         self.liars.insert(liar, has_a_part);
         if !has_a_part {
             return false;
         }
         self.events.push(SessionEvent::Liar(liar));
+        self.repaired_at = Some(scene.now);
         self.note_parties(scene, &[liar]);
         for peer in self.decide_against(scene, &[liar]) {
             self.distrusted.remove(&peer);
@@ -70,7 +68,6 @@ impl Audit {
             scene.shared.reputation.on_acquittal(peer);
         }
         scene.pipeline.ledger.disown(liar);
-        scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, |peer, _| peer == liar);
-        is_spoilt
+        scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, |peer, _| peer == liar)
     }
 }

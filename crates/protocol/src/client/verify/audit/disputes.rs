@@ -6,7 +6,8 @@
 //! | one is outvoted | bars it |
 //! | a reader has had other rows than the settled ones | holds that against the reader and its source, and has them compute again |
 //!
-//! Each ends with all replicas going back to the last confirmed position. One that is wrong there already is closed.
+//! Replicas that may have had false rows go back to the last confirmed position, and all do if a hop is among them. One that is wrong there
+//! already is closed.
 
 use std::time::Duration;
 
@@ -123,8 +124,7 @@ impl Audit {
                 }
                 None if let Some(finding) = loose_end(scene, is_deep) => finding,
                 None => {
-                    self.leave_mute_replica(scene);
-                    return Ruling::Wait;
+                    return if self.leave_mute_replica(scene) { self.take_back(scene) } else { Ruling::Wait };
                 }
             },
         };
@@ -212,8 +212,9 @@ impl Audit {
         let barred = self.bar(scene);
         let are_spoilt =
             |peer, span: Span| barred.contains(&peer) || peers.contains(&peer) && span.overlaps(blocks);
-        scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, are_spoilt);
-        self.take_back(scene)
+        let is_spoilt = scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, are_spoilt);
+        self.repaired_at = Some(scene.now);
+        if is_spoilt { Ruling::TakeBack } else { Ruling::Wait }
     }
 
     /// Waits for a third replica if one is at work. Otherwise the parties compute again: at once if that is worth a try, or else after a rest.
@@ -277,14 +278,13 @@ impl Audit {
         });
     }
 
-    /// Does without a replica that has computed a row, and for some time has answered its specs and sent no receipt for it.
-    fn leave_mute_replica(&mut self, scene: &mut Scene<'_>) {
+    /// Does without a replica that has computed a row, and for some time has answered its specs and sent no receipt for it. True if that was a hop.
+    fn leave_mute_replica(&mut self, scene: &mut Scene<'_>) -> bool {
         let (now, released, detector) = (scene.now, scene.progress.released, &scene.shared.detector);
         let is_mute = |it: &&Replica| {
             let has_computed = match it.purpose {
-                Purpose::Route => {
-                    !released.has_tokens || it.progress(scene.progress.length()).1 > released.position
-                }
+                Purpose::Route if it.provenance.has_served_before(released.position + 1) => true,
+                Purpose::Route => !released.has_tokens || it.has_said_it_computed(released.position),
                 Purpose::Witness => it.has_said_it_computed(released.position),
                 _ => false,
             };
@@ -294,18 +294,18 @@ impl Audit {
         let mute =
             is_late.then(|| scene.pipeline.replicas().filter(is_mute).min_by_key(|it| it.span)).flatten();
         let earlier = self.mute.take();
-        let Some((epoch, peer)) = mute.map(|it| (it.id.epoch, it.peer())) else { return };
+        let Some((epoch, peer)) = mute.map(|it| (it.id.epoch, it.peer())) else { return false };
         let since = earlier.filter(|it| it.0 == epoch).map_or(now, |it| it.1);
         if detector.last_answer(peer).is_none_or(|at| at < since + LONGEST_STUCK_HOP) {
             self.mute = Some((epoch, since));
-            return;
+            return false;
         }
         tracing::debug!(session = scene.progress.id.0, ?peer, "a replica sends no receipts");
         self.strikes.add_proven(&[peer]);
         let barred = self.bar(scene);
         scene
             .pipeline
-            .close_spoilt(now, scene.shared, scene.progress, |it, _| it == peer || barred.contains(&it));
+            .close_spoilt(now, scene.shared, scene.progress, |it, _| it == peer || barred.contains(&it))
     }
 }
 

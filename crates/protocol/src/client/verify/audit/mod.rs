@@ -39,8 +39,8 @@ pub(super) struct Audit {
     rematches: Rematches,
     /// The peers that have been barred for a new try since then.
     done_without: FxHashSet<NodeId>,
-    /// When held tokens were last taken back.
-    taken_back_at: Option<Time>,
+    /// When replicas were last closed or cut back.
+    repaired_at: Option<Time>,
     /// The first replica that owes a receipt for a row that it has computed, by its epoch, and since when.
     mute: Option<(u32, Time)>,
     strikes: Strikes,
@@ -86,7 +86,7 @@ impl Audit {
             question: None,
             rematches: Rematches::default(),
             done_without: FxHashSet::default(),
-            taken_back_at: None,
+            repaired_at: None,
             mute: None,
             strikes: Strikes::default(),
             liars: FxHashMap::default(),
@@ -118,7 +118,7 @@ impl Audit {
     }
 
     pub fn failed_at(&self, now: Time) -> Option<Time> {
-        self.is_in_dispute().then_some(now).or(self.taken_back_at).max(self.unverified.changed_at)
+        self.is_in_dispute().then_some(now).or(self.repaired_at).max(self.unverified.changed_at)
     }
 
     pub fn wait_reason(&self, shared: &Shared, pipeline: &Pipeline, length: u32) -> WaitReason {
@@ -268,7 +268,7 @@ impl Audit {
     }
 
     fn take_back(&mut self, scene: &Scene<'_>) -> Ruling {
-        self.taken_back_at = Some(scene.now);
+        self.repaired_at = Some(scene.now);
         Ruling::TakeBack
     }
 
