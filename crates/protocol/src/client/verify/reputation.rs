@@ -32,7 +32,7 @@ struct Conviction {
     known: FxHashMap<u16, u64>,
     /// The client has computed the answer that the peer got wrong, so no two strangers can have framed it.
     is_proven: bool,
-    /// A block that it has got wrong when it was last tested, with its answer and the right one.
+    /// The last block that it got wrong when it was last tested, with its answer and the right one.
     mistake: Option<(u16, [u64; 2])>,
     /// When the peer last failed the test.
     failed: Time,
@@ -101,7 +101,7 @@ impl Reputation {
         let right = |block| sources.iter().find_map(|it| it.get(&block).copied());
         let marks = (first..=u16::MAX).zip(hashes).filter_map(|(block, &hash)| Some(right(block)? == hash));
         let mistake = |(block, &hash)| Some((block, [hash, right(block).filter(|&it| it != hash)?]));
-        let mistake = (first..=u16::MAX).zip(hashes).filter_map(mistake).last();
+        let mistake = (first..=u16::MAX).zip(hashes).filter_map(mistake).next_back();
         match marks.reduce(|all, next| all && next) {
             Some(true) => drop(self.convicted.remove(&peer)),
             Some(false) => (conviction.failed, conviction.mistake) = (now, mistake),

@@ -235,14 +235,20 @@ impl Audit {
             return Ruling::Wait;
         }
         dispute.next_look = now + PARTITION_PERIOD;
-        let is_first = dispute.is_first;
-        let barred = self.bar(scene);
-        let is_rematch = !is_first && barred.iter().all(|peer| self.done_without.contains(peer));
-        if is_rematch && !self.rematches.is_due(now, &mut self.test, have_passed) {
+        let (is_first, has_rested) = (dispute.is_first, now - dispute.since >= patience);
+        self.bar(scene);
+        let barred = self.strikes.barred();
+        let left_out = || peers.iter().copied().filter(|peer| barred.contains(peer));
+        let is_rematch = !is_first && left_out().next().is_none();
+        let is_due = match is_rematch {
+            true => self.rematches.is_due(now, &mut self.test, have_passed),
+            false => is_first || has_rested || left_out().any(|peer| !self.done_without.contains(&peer)),
+        };
+        if !is_due {
             return Ruling::Wait;
         }
-        let starts_anew = is_rematch || finding.is_deep && !barred.iter().any(|peer| peers.contains(peer));
-        self.done_without.extend(&barred);
+        let starts_anew = is_rematch || finding.is_deep && left_out().next().is_none();
+        self.done_without.extend(left_out());
         if starts_anew {
             self.rematches.on_try();
         }

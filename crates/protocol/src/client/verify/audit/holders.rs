@@ -8,6 +8,7 @@ use crate::client::progress::WaitReason;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
 use crate::client::verify::disputes::{MOST_DOUBTED_REFUSERS, holders, known_holders};
+use crate::limits::MISSED_ANSWER_PATIENCE;
 use crate::routing::holes;
 use crate::{NodeId, Span, Time};
 
@@ -23,7 +24,7 @@ impl Audit {
         let doubtful = short_of(pipeline.blocks(), own(), needed).into_iter().reduce(Span::hull)?;
         let all = Vec::from_iter(holders(shared, 0).filter(|it| it.1.overlaps(doubtful)).chain(own()));
         let may_serve = |&(peer, span): &(NodeId, Span)| {
-            !self.liars.contains_key(&peer) && !(self.is_discredited(peer) && self.is_sole_in(peer, span))
+            !(self.liars.contains_key(&peer) || self.is_discredited(peer) && self.is_sole_in(peer, span))
         };
         let is_held = |block| all.iter().any(|it| it.1.contains(block));
         let needed = |block| if is_held(block) { needed(block) } else { 0 };
@@ -100,9 +101,17 @@ impl Audit {
 
     /// Whether a peer's blocks have enough holders without it and some others. None have where the session has been `refused`.
     fn can_spare(&self, scene: &Scene<'_>, refused: Option<Span>) -> impl Fn(NodeId, &[NodeId]) -> bool {
-        let (all, blocks) =
-            (holders(scene.shared, scene.progress.expected_length()), scene.pipeline.blocks());
-        let all = Vec::from_iter(all.filter(|it| !self.liars.contains_key(&it.0)));
+        let (shared, blocks, positions) =
+            (&*scene.shared, scene.pipeline.blocks(), scene.progress.expected_length());
+        // One that has only just missed an answer is no reason to go back to a liar.
+        let is_there = |peer| {
+            shared.detector.suspicion(peer).is_none_or(|it| scene.now - it.since < MISSED_ANSWER_PATIENCE)
+        };
+        let large = shared.discovery.membership().serving().filter(|it| it.cache_positions >= positions);
+        let all = large
+            .map(|it| (it.contact.id, it.span))
+            .filter(|it| is_there(it.0) && !self.liars.contains_key(&it.0));
+        let all = Vec::from_iter(all);
         move |peer, gone| {
             let Some(&(_, span)) = all.iter().find(|it| it.0 == peer) else { return !self.sole().has(peer) };
             let others = all.iter().copied().filter(|it| it.0 != peer && !gone.contains(&it.0));
