@@ -115,11 +115,12 @@ impl Pipeline {
         rows: &Rows,
     ) -> bool {
         let is_current = self.replicas.get(source).is_some_and(|it| it.copy_serial == serial);
+        let length = self.replicas.get(source).map_or(0, |it| shared.config.model.row(it.span.end).len());
         let is_shaped = rows.count() > 0
             && rows.drafts == 0
             && rows.start < progress.length() + progress.window
             && rows.end() <= self.outputs().limit()
-            && rows.values.len() == rows.prefixes.len() * shared.config.model.width;
+            && rows.values.len() == rows.prefixes.len() * length;
         let Some(reader) = self.replicas.iter().find(|it| it.bridge_from(source).is_some()) else {
             return false;
         };
