@@ -22,16 +22,19 @@ pub enum Forgery {
     Copies,
     /// The silence of their neighbours.
     Alarms,
+    /// Their rows, to each reader differently, and their receipts. Only one peer does that: see `deceiver.rs`.
+    Receipts,
 }
 
 impl Forgery {
-    const ALL: [Forgery; 3] = [Forgery::Taps, Forgery::Copies, Forgery::Alarms];
+    const ALL: [Forgery; 4] = [Forgery::Taps, Forgery::Copies, Forgery::Alarms, Forgery::Receipts];
 
     pub(super) fn name(self) -> &'static str {
         match self {
             Forgery::Taps => "taps",
             Forgery::Copies => "copies",
             Forgery::Alarms => "alarms",
+            Forgery::Receipts => "receipts",
         }
     }
 }
@@ -40,7 +43,7 @@ impl FromStr for Forgery {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Forgery, &'static str> {
-        Forgery::ALL.into_iter().find(|it| it.name() == text).ok_or("write taps, copies or alarms")
+        Forgery::ALL.into_iter().find(|it| it.name() == text).ok_or("write taps, copies, alarms or receipts")
     }
 }
 
@@ -100,7 +103,7 @@ impl Forgers {
                 self.streams.entry((forger, it.reader)).or_insert(new).may_lie = match self.forgery {
                     Forgery::Taps => is_tap,
                     Forgery::Copies => !is_tap && it.subscription.class == Class::Background,
-                    Forgery::Alarms => false,
+                    Forgery::Alarms | Forgery::Receipts => false,
                 };
             }
             _ => {}

@@ -254,6 +254,11 @@ pub fn peer_config(id: NodeId, span: Span) -> PeerConfig {
     }
 }
 
+/// With `WITNESSES=1`, verified sessions have witnesses in place of a second pipeline.
+pub fn has_witnesses() -> bool {
+    std::env::var_os("WITNESSES").is_some()
+}
+
 pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
     NodeConfig {
         id,
@@ -263,7 +268,7 @@ pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
         link: Link { up_mbit: 100.0, down_mbit: 100.0 },
         position_bytes: 16384,
         head_blocks: MODEL.head_blocks(),
-        strategy: Strategy::default(),
+        strategy: Strategy { witnesses: has_witnesses(), ..Strategy::default() },
         // `REDRAW=N` gives every node other draws. No test's verdict should depend on that.
         seed: id.short() ^ std::env::var("REDRAW").map_or(0, |it| it.parse().expect("REDRAW is a number")),
     }
