@@ -2,7 +2,7 @@
 
 use super::cuts;
 use crate::client::pipeline::Hop;
-use crate::client::pipeline::choices::Choices;
+use crate::client::pipeline::choices::{Choices, Context};
 use crate::client::pipeline::replan::{Decision, Search, Shortage, Stage};
 use crate::client::pipeline::replicas::Chosen;
 use crate::client::planner::Urgency;
@@ -11,6 +11,9 @@ use crate::limits::NOTABLE_PAUSE;
 use crate::routing::Path;
 use crate::time::to_ms;
 use crate::{NodeId, Role, Span, Time};
+
+/// No witness is cut again from an uplink that sends for more than this share of the time: see `journal/witnesses.md`.
+const BUSY_UPLINK: f32 = 0.5;
 
 pub(super) enum Finding {
     /// The present witnesses are as they should be.
@@ -86,7 +89,8 @@ impl<'a> WitnessSearch<'a> {
         let Search { shared, context, .. } = self.search;
         let is_fit = |peer, span| {
             let is_alone = self.hops.iter().any(|hop| hop.peer == peer && hop.span == span);
-            cuts::is_within_a_hop(self.hops, span) && !(is_alone && self.is_deserted(span))
+            (cuts::is_within_a_hop(self.hops, span) || self.is_too_busy_to_fill(span))
+                && !(is_alone && self.is_deserted(span))
         };
         if context.replicas.witnesses.iter().all(|it| is_fit(it.peer, it.span)) {
             return Finding::Keep;
@@ -132,6 +136,16 @@ impl<'a> WitnessSearch<'a> {
                 }
         });
         choices
+    }
+
+    /// Whether new witnesses in place of one of `span` would be filled by a hop that has little uplink to spare, and none is being filled yet.
+    /// Its debt would raise the price of all its sessions' drafts. Meanwhile a dispute takes the spares of two hops, and not of one.
+    fn is_too_busy_to_fill(&self, span: Span) -> bool {
+        let Search { shared, context: Context { replicas, .. }, .. } = self.search;
+        let is_busy = |it: &Replica| shared.cost_model.load(&it.advert).uplink_share > BUSY_UPLINK;
+        let is_begun = |it: &Hop| it.span.overlaps(span) && !replicas.witnesses.contains(it);
+        replicas.hops().flatten().filter(|it| span.contains(it.span.end)).any(is_busy)
+            && !replicas.next_witnesses.iter().any(is_begun)
     }
 
     fn is_deserted(&self, blocks: Span) -> bool {

@@ -31,8 +31,9 @@ fn reads_route(
     length: u32,
     is_waiting: bool,
 ) -> bool {
-    let is_heard =
-        |it: &&Replica| !shared.detector.is_suspect(it.peer()) && reader.failed_source != Some(it.id.epoch);
+    let is_heard = |it: &&Replica| {
+        !shared.detector.is_suspect(it.peer()) && !it.has_misfed && reader.failed_source != Some(it.id.epoch)
+    };
     let hop = replicas.hop_ahead_with_rows_at(reader.span.start).filter(is_heard);
     let witness = replicas.witness_before(reader).filter(is_heard);
     let Some((hop, witness)) = hop.zip(witness) else { return hop.is_some() };

@@ -8,7 +8,7 @@ use crate::client::pipeline::poll::{self, Report};
 use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
-use crate::limits::{POLL_PERIOD, WITNESS_SLACK};
+use crate::limits::{POLL_PERIOD, RETRY_AFTER, WITNESS_SLACK};
 use crate::random::Mechanism;
 use crate::time::{from_ms, to_ms};
 
@@ -100,6 +100,18 @@ impl Pipeline {
         tracing::trace!(session = progress.id.0, waited = ?(now - since), position, ?blamed, owing = ?Vec::from_iter(self.replicas.iter().filter(|it| owes(it, position))), "polling witnesses");
         for (epoch, ms) in blamed.into_iter().filter_map(|(epoch, ms)| Some((epoch?, ms))) {
             self.blame_for_receipts(now, epoch, ms, position);
+        }
+    }
+
+    /// A replica outside the route says that its inputs contradict each other. Either it or its source is at fault, so the next reader tries
+    /// another source, and a witness that is complained of again and again is replaced.
+    pub(in crate::client::pipeline) fn doubt_source_of(&mut self, now: Time, reader: u32) {
+        let source =
+            self.replicas.get(reader).filter(|_| self.replicas.is_witnessed).and_then(Replica::source);
+        let Some(source) = source.and_then(|epoch| self.replicas.get_mut(epoch)) else { return };
+        source.has_misfed = true;
+        if source.is_witness() {
+            self.holdups.add(now, source.peer(), to_ms(RETRY_AFTER));
         }
     }
 
