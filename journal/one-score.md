@@ -32,6 +32,9 @@ The limit of three chains changed nothing, so it went.
 
 **Slides could not go altogether.** The search ends at 24 peers, and 32 peers of three blocks must close a hole too. There the holders keep their order and close ranks. That is one more way for the score to judge, and no rule of its own.
 
+**A mover may be unable to move.** An independent test filled the disk of the one peer that the search named, and a hole stayed that its neighbour could have closed. Before, each slid by itself.
+Only that peer knows, so its advert now says `pinned` for as long as it keeps away from a fetch.
+
 ## In the simulator
 
 Means over seeds from 8401 on, before and after. The main job had 200 sessions, no events and 40 s measured.

@@ -55,9 +55,14 @@ impl Disk {
             self.fetch_wanted = None;
             return target;
         };
-        let is_barred = |full: &Full| full.span.overlaps(to_fetch) && now < full.at + full.backoff;
+        let is_barred = |full: &Full| full.span.overlaps(to_fetch) && self.is_full(now);
         let has_waited = now - *self.fetch_wanted.get_or_insert(now) >= FETCH_DELAY;
         target.filter(|_| has_waited && !self.full.as_ref().is_some_and(is_barred))
+    }
+
+    /// Whether it keeps away from a span that has not fitted.
+    pub fn is_full(&self, now: Time) -> bool {
+        self.full.as_ref().is_some_and(|full| now < full.at + full.backoff)
     }
 
     /// Notes that `span` does not fit, and returns where the peer was before, if it was anywhere else.

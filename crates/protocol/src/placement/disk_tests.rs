@@ -147,6 +147,21 @@ fn a_sole_holder_whose_disk_fills_in_a_slide_slides_back_and_serves_throughout()
 }
 
 #[test]
+fn of_two_that_could_slide_over_a_hole_the_one_with_room_on_its_disk_does() {
+    for (seed, full) in (0..10).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut swarm = Swarm::new(12, seed);
+        let leaver = swarm.add_pinned(0, 5..6);
+        let peers = [0..3, 1..5, 6..10, 9..12].map(|span| swarm.add_with_disk(span.len() as u16, span));
+        swarm.run_for(15.0);
+        assert_eq!([1, 2].map(|it| swarm.served(peers[it])), [Span::new(1, 5), Span::new(6, 10)]);
+        swarm.disk(peers[full]).is_full = true;
+        swarm.kill(leaver);
+        swarm.run_for(120.0);
+        assert!(!swarm.holders().contains(&0), "seed {seed}, with peer {full} full");
+    }
+}
+
+#[test]
 fn a_peer_that_has_shrunk_on_a_full_disk_grows_back_and_serves_throughout() {
     let (mut swarm, stored) = (Swarm::new(8, 1), Span::new(2, 5));
     let peer = swarm.add_with_disk(3, 2..5);
