@@ -33,7 +33,8 @@ The limit of three chains changed nothing, so it went.
 **Slides could not go altogether.** The search ends at 24 peers, and 32 peers of three blocks must close a hole too. There the holders keep their order and close ranks. That is one more way for the score to judge, and no rule of its own.
 
 **A mover may be unable to move.** An independent test filled the disk of the one peer that the search named, and a hole stayed that its neighbour could have closed. Before, each slid by itself.
-Only that peer knows, so its advert now says `pinned` for as long as it keeps away from a fetch.
+Only that peer knows, so its advert now says `pinned` for as long as it keeps away from a fetch. The named peer also fetched a block that its neighbour had on disk,
+so each peer now weighs its own slide over a hole too.
 
 ## In the simulator
 

@@ -55,8 +55,8 @@ impl Disk {
             self.fetch_wanted = None;
             return target;
         };
-        let is_barred = |full: &Full| full.span.overlaps(to_fetch) && self.is_full(now);
         let has_waited = now - *self.fetch_wanted.get_or_insert(now) >= FETCH_DELAY;
+        let is_barred = |full: &Full| full.span.overlaps(to_fetch) && self.is_full(now);
         target.filter(|_| has_waited && !self.full.as_ref().is_some_and(is_barred))
     }
 

@@ -146,18 +146,41 @@ fn a_sole_holder_whose_disk_fills_in_a_slide_slides_back_and_serves_throughout()
     });
 }
 
+/// Once the first has left, either of the two others could slide over its block.
+fn between_two(seed: u64) -> (Swarm, usize, [usize; 2]) {
+    let mut swarm = Swarm::new(12, seed);
+    let leaver = swarm.add_pinned(0, 5..6);
+    swarm.run_for(15.0);
+    let [left, right, ..] = [1..5, 6..10, 0..3, 9..12].map(|span| {
+        let peer = swarm.add_with_disk(span.len() as u16, span.clone());
+        swarm.run_for(15.0);
+        assert_eq!(swarm.served(peer), Span::new(span.start, span.end), "seed {seed}");
+        peer
+    });
+    (swarm, leaver, [left, right])
+}
+
 #[test]
 fn of_two_that_could_slide_over_a_hole_the_one_with_room_on_its_disk_does() {
-    for (seed, full) in (0..10).flat_map(|seed| [(seed, 1), (seed, 2)]) {
-        let mut swarm = Swarm::new(12, seed);
-        let leaver = swarm.add_pinned(0, 5..6);
-        let peers = [0..3, 1..5, 6..10, 9..12].map(|span| swarm.add_with_disk(span.len() as u16, span));
-        swarm.run_for(15.0);
-        assert_eq!([1, 2].map(|it| swarm.served(peers[it])), [Span::new(1, 5), Span::new(6, 10)]);
+    for (seed, full) in (0..10).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (mut swarm, leaver, peers) = between_two(seed);
         swarm.disk(peers[full]).is_full = true;
         swarm.kill(leaver);
         swarm.run_for(120.0);
         assert!(!swarm.holders().contains(&0), "seed {seed}, with peer {full} full");
+    }
+}
+
+#[test]
+fn of_two_that_could_slide_over_a_hole_the_one_with_its_weights_does() {
+    for (seed, rich) in (0..10).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (mut swarm, leaver, peers) = between_two(seed);
+        swarm.disk(peers[rich]).stored.extend([5]);
+        restart(&mut swarm, peers[rich], 4);
+        swarm.run_for(15.0);
+        swarm.kill(leaver);
+        until_whole(&mut swarm);
+        assert_eq!(peers.map(|it| swarm.disk(it).fetches), [0, 0], "seed {seed}, with peer {rich} rich");
     }
 }
 

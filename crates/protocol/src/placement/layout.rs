@@ -42,6 +42,14 @@ impl Layout {
         self.held_by(1, self.holders[index].span, place) == 0
     }
 
+    /// Whether there is a hole, and no spare peer. That would close it by itself, and disturb fewer sessions than a row of slides.
+    pub fn needs_slides(&self) -> bool {
+        let is_spare = |(index, it): (usize, &Holder)| {
+            !it.span.is_empty() && !it.is_pinned && self.is_safe(index, Span::EMPTY)
+        };
+        self.counts.contains(&0) && !self.holders.iter().enumerate().any(is_spare)
+    }
+
     /// How many blocks of `span`, outside `except`, have just so many `holders`.
     fn held_by(&self, holders: u16, span: Span, except: Span) -> usize {
         span.blocks().filter(|&it| !except.contains(it) && self.counts[usize::from(it)] == holders).count()

@@ -58,11 +58,16 @@ impl<'a> Outlook<'a> {
         let step = self.way.filter(|way| way.mover == situation.me.contact.id).map(|way| way.place);
         let step = step.filter(|&place| situation.may_leave_for(place)).filter(is_better);
         if !situation.is_redundant() {
-            return step;
+            // The way is one of several as short, and only each peer knows what is on its disk.
+            let slide = || {
+                self.over_blocks_with_fewer(1, rng)
+                    .filter(|&it| situation.may_leave_for(it) && is_better(&it))
+            };
+            return step.or_else(|| self.layout.needs_slides().then(slide)?);
         }
         let worthiest = Some(self.coverage.best(situation.me.span.len(), rng)).filter(is_better);
         let worthiest = worthiest.map(|best| situation.spread_out(best, rng)).filter(is_better);
-        worthiest.or_else(|| self.over_thin_blocks(rng).filter(is_better)).or(step)
+        worthiest.or_else(|| self.over_blocks_with_fewer(2, rng).filter(is_better)).or(step)
     }
 
     pub fn is_better(&self, target: Span) -> bool {
@@ -94,13 +99,13 @@ impl<'a> Outlook<'a> {
         Score { no_holder, harms_sessions, no_second_holder, is_worth_more: Reverse(is_worth_more) }
     }
 
-    /// The span that leaves the least shortfall, over a random run of thin blocks. All spare peers choose at once, and should spread out.
-    fn over_thin_blocks(&self, rng: &mut Rng) -> Option<Span> {
+    /// The span that leaves the least shortfall, over a random run of blocks with fewer than `enough` holders. All spare peers choose at once, and should spread out.
+    fn over_blocks_with_fewer(&self, enough: u16, rng: &mut Rng) -> Option<Span> {
         let (own, blocks, layout) = (self.situation.me.span, self.situation.blocks, &self.layout);
         let moves = Vec::from_iter(spans(own.len(), blocks).filter(|&span| layout.is_of_use(0, span)));
         let rank = |span: &&Span| (layout.shortfall(0, **span), Reverse(span.intersect(own).len()));
         let best_over = |&run: &Span| moves.iter().filter(|span| span.overlaps(run)).min_by_key(rank);
-        let thin = blocks_with_fewer(2, Span::new(0, blocks), layout.holders.iter().map(|it| it.span));
+        let thin = blocks_with_fewer(enough, Span::new(0, blocks), layout.holders.iter().map(|it| it.span));
         thin.iter().filter_map(best_over).choose(rng).copied()
     }
 }

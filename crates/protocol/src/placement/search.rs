@@ -33,9 +33,7 @@ pub(super) fn way_to_whole_chains(layout: &Layout, is_idle: bool) -> Option<Way>
     let spare = memory.checked_sub(chains * u32::from(blocks))?;
     let holders = || layout.holders.iter().enumerate().filter(|(_, holder)| !holder.span.is_empty());
     let most_moves = Some(holders().count()).filter(|&count| count <= MOST_PEERS);
-    // A spare peer closes a hole by itself, and disturbs fewer sessions than a row of slides.
-    let may_slide =
-        chains == 1 && !holders().any(|(index, it)| !it.is_pinned && layout.is_safe(index, Span::EMPTY));
+    let may_slide = layout.needs_slides();
     if most_moves.is_none() && !may_slide {
         return None;
     }
