@@ -43,3 +43,24 @@ so that there is one type. A receipt does not name its tokens' hash: a wrong tok
 | `Pong`, with an advert | 224 | 229 |
 | `Status` | 78 | 79 |
 | a `Spec` with every option, and now with receipts | 158 | 171 |
+
+A calm world of 60 peers and 96 blocks in one region, unverified, shows no difference beyond its noise.
+
+| | before | after |
+| --- | --- | --- |
+| kB a token, simulated with 40 sessions, mean of seeds 1 to 10 | 638 | 647. A seed's difference is from −43 to +49, and the wider fields explain about 1 |
+| CPU a token in ms, as processes with 24 sessions, `dev` builds in turn, seeds 1 to 3 | 7.26; 7.59; 6.43 | 7.24; 7.35; 7.20 |
+
+## What receipts cost
+
+The same world as processes, verified and without drafts, on three cores of a busy machine. These are the steady 25 s of seeds 1 to 3, in turn, with witnesses as they were at 35c7e94a.
+
+| | two pipelines | witnesses |
+| --- | --- | --- |
+| CPU a token, ms | 13.5; 12.8; 14.3 | 12.1; 11.8; 11.5 |
+| of that, the clients' | 0.85; 0.81; 1.10 | 1.34; 1.49; 1.35 |
+| messages a token, simulated | 84; 77; 80 | 93; 94; 83 |
+| timers late, p99, ms | 29; 29; 14 | 100; 72; 147 |
+
+No run broke a promise. Witnesses cost less in all, and half as much again on a client, so receipts need not ride along the ring for the CPU's sake.
+Why timers were later with witnesses is not known. With such lateness these runs say nothing of pace.
