@@ -14,6 +14,7 @@ REFUSALS = [*map(os.strerror, errno.errorcode), "Unknown device type", "the sand
 # `cargo test` leaves these out, and says so. tests/test_skips.py sees to it that there are no others.
 IGNORED_IN_RUST = {
     "of_a_message_and_of_a_connection": "a measurement, which asserts nothing",
+    "of_a_row": "a measurement, which asserts nothing",
     "real_shapes": "a measurement, which needs a GPU",
     "bulk_and_steps_on_one_connection": "a measurement, which asserts nothing",
     "the_first_message_after_a_cut_of_any_length_is_answered_in_about_a_second": "it must be started in a namespace of its own",

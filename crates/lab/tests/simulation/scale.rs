@@ -5,11 +5,13 @@
 //! One notice is owed even in a healthy world. Where a token can come within 5 s, promise 4 wants to hear of any that does not.
 
 use relay_lab::check::{Promise, check};
-use relay_lab::history::{End, Ms, Notice, Reason, Session};
+use relay_lab::history::{End, History, Ms, Notice, Reason, Session};
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 
 use crate::SMOKE;
+
+const DUE_AFTER: Ms = 4_500;
 
 /// `smoke.toml` without its faults, in which work and sending take `slowdown` times as long, and so does the run.
 fn healthy_world(seed: u64, slowdown: f64) -> Scenario {
@@ -43,20 +45,19 @@ fn large_world(seed: u64, slowdown: f64) -> Scenario {
 }
 
 /// Whether `notice` says that a token is slow, no sooner than it must to be within the promised 5 s.
-fn is_owed(session: &Session, notice: &Notice) -> bool {
-    const DUE_AFTER: Ms = 4_500;
+fn is_owed(_: &History, session: &Session, notice: &Notice) -> bool {
     let last_token = session.tokens.iter().rfind(|token| token.ms < notice.ms);
     notice.reason() == Some(Reason::Capacity)
         && last_token.is_some_and(|token| notice.ms - token.ms >= DUE_AFTER)
 }
 
 fn sees_no_stall_refusal_or_repair(world: fn(u64, f64) -> Scenario, slowdown: f64) {
-    sees_no_refusal_and_no_stall_but(|_, _| false, world, slowdown);
+    sees_no_refusal_and_no_stall_but(|_, _, _| false, world, slowdown);
 }
 
 /// A repair counts even if it is too short for a notice. A move to a better chain is none, and is allowed.
 fn sees_no_refusal_and_no_stall_but(
-    is_allowed: fn(&Session, &Notice) -> bool,
+    is_allowed: fn(&History, &Session, &Notice) -> bool,
     world: fn(u64, f64) -> Scenario,
     slowdown: f64,
 ) {
@@ -67,7 +68,7 @@ fn sees_no_refusal_and_no_stall_but(
             let stall = session
                 .notices
                 .iter()
-                .find(|notice| notice.reason().is_some() && !is_allowed(session, notice));
+                .find(|notice| notice.reason().is_some() && !is_allowed(&history, session, notice));
             assert_eq!((stall, &session.error), (None, &None), "{} of seed {seed}", session.id);
             assert_eq!(
                 session.spent.map_or(0.0, |it| it.repair_ms),
@@ -83,6 +84,13 @@ fn sees_no_refusal_and_no_stall_but(
         let violations = check(&world, &history).unwrap();
         assert_eq!(violations.iter().find(|violation| violation.promise <= Promise::InOrder), None);
     }
+}
+
+/// The same, if a token in the session's region has shown that one can come so soon. That depends on whether its peers make a short chain.
+fn is_owed_in_its_region(history: &History, session: &Session, notice: &Notice) -> bool {
+    let neighbours = history.sessions.iter().filter(|it| it.region == session.region);
+    is_owed(history, session, notice)
+        && neighbours.flat_map(|it| it.tokens.windows(2)).any(|pair| pair[1].ms - pair[0].ms < DUE_AFTER)
 }
 
 #[test]
@@ -102,7 +110,7 @@ fn where_tokens_then_take_about_five_seconds_it_sees_only_the_notices_that_are_p
 
 #[test]
 fn nor_with_round_trips_a_hundred_times_longer_as_well() {
-    sees_no_stall_refusal_or_repair(distant_world, 100.0);
+    sees_no_refusal_and_no_stall_but(is_owed_in_its_region, distant_world, 100.0);
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub(super) struct Situation<'a> {
     pub disk: Disk,
     /// Whether the peer has run before. If not, the weights on its disk may be those of a peer that shares the folder.
     pub has_run_before: bool,
+    /// Whether the swarm has long been idle, with every peer in its place.
+    pub has_rested: bool,
 }
 
 /// What to make of other peers' intents.

@@ -92,7 +92,8 @@ impl<'a> Outlook<'a> {
         });
         let lack = |blocks| Lack { moves: if blocks == 0 { 0 } else { moves.unwrap_or(usize::MAX) }, blocks };
         let [no_holder, no_second_holder] = layout.shortfall(0, place).map(lack);
-        let gain = if sessions.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
+        let is_ready = sessions.replicas == 0 && !self.situation.has_rested;
+        let gain = if is_ready { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
         let is_worth_more = self.coverage.is_better_by(gain, place, me.span);
         let harms_sessions =
             !stays && (sessions.replicas > 0 && !is_worth_more || self.situation.would_strand(place));
