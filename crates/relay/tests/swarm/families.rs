@@ -48,6 +48,10 @@ fn without_end_token(folder: &Path) -> TempDir {
             for pointer in ["", "/text_config"] {
                 if let Some(fields) = json.pointer_mut(pointer).and_then(Value::as_object_mut) {
                     fields.retain(|key, _| !key.starts_with("eos_token"));
+                    // Qwen4's n-grams need an end token, so they get one beyond the vocabulary.
+                    if fields.get("ple_layer_ids").is_some_and(|blocks| !blocks[0].is_null()) {
+                        fields.insert("eos_token_id".into(), fields["vocab_size"].clone());
+                    }
                 }
             }
             bytes = json.to_string().into();
