@@ -71,10 +71,9 @@ impl<'a> WitnessSearch<'a> {
             {
                 Finding::Keep
             }
-            Some(best) => Finding::Chain(Plan {
-                witnesses: self.chain(&choices, &best),
-                catch_up_ms: Some(catch_up_ms),
-            }),
+            Some(best) => {
+                Finding::Chain(Plan { witnesses: choices.hops(&best), catch_up_ms: Some(catch_up_ms) })
+            }
             None => match self.search.lack(&choices, is_hopeless) {
                 Decision::Lack(blocks, shortage) => {
                     Finding::Lack(shortage.unwrap_or(Shortage { blocks, is_full: false, lacks_room: false }))
@@ -98,9 +97,9 @@ impl<'a> WitnessSearch<'a> {
         let is_worth_it = !shared.lag.is_busy() || !self.deserted.is_empty();
         let mut choices = self.choices(is_worth_it.then_some((Role::Standby, false)));
         choices.keep(Replica::is_witness);
-        choices.make_last_resorts(|it| it.held.is_some() && !is_fit(it.advert.contact.id, it.span));
+        choices.make_last_resorts(|it| !is_fit(it.advert.contact.id, it.span));
         self.best(&mut choices, Urgency::Migration).map_or(Finding::Keep, |best| {
-            Finding::Chain(Plan { witnesses: self.chain(&choices, &best), catch_up_ms: None })
+            Finding::Chain(Plan { witnesses: choices.hops(&best), catch_up_ms: None })
         })
     }
 
@@ -168,24 +167,9 @@ impl<'a> WitnessSearch<'a> {
         }
     }
 
-    /// The replicas on a `path`. A new one is cut wherever a hop ends, and its parts pass their rows on within their peer.
-    fn chain(&self, choices: &Choices<'_>, path: &Path) -> Vec<Chosen> {
-        let mut chain = Vec::new();
-        for chosen in choices.hops(path) {
-            if chosen.epoch.is_some() {
-                chain.push(chosen);
-                continue;
-            }
-            let parts =
-                self.hops.iter().map(|hop| hop.span.intersect(chosen.span)).filter(|it| !it.is_empty());
-            chain.extend(parts.map(|span| Chosen { epoch: None, advert: chosen.advert.clone(), span }));
-        }
-        chain
-    }
-
     fn unfit(&self, choices: &Choices<'_>, path: &Path) -> Option<Hop> {
         let hop = |it: Chosen| Hop { epoch: 0, peer: it.advert.contact.id, span: it.span };
-        let witnesses = Vec::from_iter(self.chain(choices, path).into_iter().map(hop));
+        let witnesses = Vec::from_iter(choices.hops(path).into_iter().map(hop));
         cuts::vouching_for_itself(self.hops, &witnesses, &self.search.context.replicas.sole)
     }
 }
