@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::allowance::Allowance;
 use super::cache_ends::Ends;
-use super::{Options, liars};
+use super::{Forgery, Options, liars};
 use crate::check::{Breach, Promise, Violation, abandoned, allowed_waits, check_allowing, false_routes};
 use crate::history::{End, History, Ms, Session, Timeline, Wait};
 use crate::scenario::{Action, Scenario};
@@ -108,6 +108,8 @@ fn judge_whole_answers(scenario: &Scenario, history: &History, options: &Options
         let mut own = history.sessions.iter().filter(|session| it.session.as_ref() == Some(&session.id));
         matches!(it.kind, Breach::WrongToken | Breach::Failed)
             && own.any(|it| liars::has_trusted_a_liar(history, it))
+            // The history does not say whose chain the deceiver was in, so that looks sound.
+            || it.kind == Breach::FalseRepairing && options.forge == Some(Forgery::Receipts)
     };
     let violations = violations.expect("the history is this scenario's");
     let mut problems: Vec<_> =

@@ -7,8 +7,8 @@
 //! Rows between two hops on one peer pass in no message. The one that the client named is taken to have given each row that nobody
 //! else gave. For any other row, the peer's word to the client that it has been confirmed must do.
 //!
-//! Witnesses may read the route, and so are no chain of their own. Those that are shown must have been asked for. And in each block for which
-//! one is shown beside the hop, two peers' receipts for the position must have reached the client.
+//! Witnesses may read the route, and so are no chain of their own. Those that are shown must have been asked for. And in each block that the
+//! user does not know to be unverified, two peers' receipts for the position must have reached the client.
 
 use std::ops::Range;
 
@@ -106,6 +106,8 @@ struct Trail {
     replicas: Vec<ReplicaId>,
     /// The route and the witness that its user was last shown.
     shown: [Vec<(Node, Span)>; 2],
+    /// The blocks that its user knows to need no witness.
+    unverified: Vec<Span>,
     /// Only its first stray token is told of.
     has_strayed: bool,
 }
@@ -207,6 +209,11 @@ impl Trails {
         self.sessions.entry(session).or_default().shown[usize::from(is_witness)] = chain.collect();
     }
 
+    /// A session's user is told that these blocks are unverified.
+    pub fn excuse(&mut self, session: Session, blocks: &[Span]) {
+        self.sessions.entry(session).or_default().unverified = blocks.to_vec();
+    }
+
     /// A session's user is given the token that follows `position`. If it is the first that has not come through the chains that
     /// are shown, this returns one that it did come through, which is empty if there is none. A session that `has_receipts` has witnesses
     /// in place of a second chain.
@@ -219,9 +226,10 @@ impl Trails {
         let trail = self.sessions.entry(session).or_default();
         let row = Row { all: &self.replicas, own: &trail.replicas, position };
         let [route, witness] = &trail.shown;
-        let mut shown = std::iter::once(route).chain(Some(witness).filter(|it| !it.is_empty()));
+        let is_witnessed = !witness.is_empty() || has_receipts && !trail.unverified.is_empty();
+        let mut shown = std::iter::once(route).chain(is_witnessed.then_some(witness));
         let is_true = |chain: &Vec<_>| match has_receipts && std::ptr::eq(chain, witness) {
-            true => row.is_witnessed(route, witness),
+            true => row.is_witnessed(route, witness, &trail.unverified),
             false => row.onwards().any(|it| it.has_passed(chain)),
         };
         let untrue = shown.find(|chain| !trail.has_strayed && !is_true(chain))?;
@@ -289,8 +297,8 @@ impl<'a> Row<'a> {
         self.copiers().any(|last| self.leads_to(chain, last))
     }
 
-    /// Whether the `witnesses` of a `route` exist, and it has been confirmed wherever one of them is not on the hop's own peer.
-    fn is_witnessed(&self, route: &[(Node, Span)], witnesses: &[(Node, Span)]) -> bool {
+    /// Whether the `witnesses` of a `route` exist, and each block of it has been confirmed, but for the `unverified`.
+    fn is_witnessed(&self, route: &[(Node, Span)], witnesses: &[(Node, Span)], unverified: &[Span]) -> bool {
         let own = || self.own.iter().map(|id| &self.all[id]);
         let receipts =
             SmallVec::<[_; 32]>::from_iter(own().filter(|it| it.receipted.contains(self.position)));
@@ -298,12 +306,12 @@ impl<'a> Row<'a> {
             let mut peers = receipts.iter().filter(|it| it.span.contains(block)).map(|it| it.peer);
             peers.next().is_some_and(|first| peers.any(|other| other != first))
         };
-        witnesses.iter().all(|&(peer, span)| {
-            let is_alone = |block| route.iter().any(|hop| hop.0 == peer && hop.1.contains(block));
-            let is_it = |it: &Replica| (it.peer, it.span) == (peer, span);
-            (receipts.iter().any(|it| is_it(it)) || own().any(is_it))
-                && span.blocks().all(|block| has_two(block) || is_alone(block))
-        })
+        let is_asked = |&witness: &(Node, Span)| {
+            receipts.iter().copied().chain(own()).any(|it| (it.peer, it.span) == witness)
+        };
+        let mut blocks = route.iter().flat_map(|hop| hop.1.blocks());
+        witnesses.iter().all(is_asked)
+            && blocks.all(|block| has_two(block) || unverified.iter().any(|it| it.contains(block)))
     }
 
     /// Whether it has come through `chain`, of which `last` is the last hop.
@@ -440,7 +448,7 @@ mod tests {
         }
         let is_witnessed = |position, witnesses: [_; 2]| {
             let row = Row { all: &trails.replicas, own: &trails.sessions[&SESSION].replicas, position };
-            row.is_witnessed(&[hop], &witnesses)
+            row.is_witnessed(&[hop], &witnesses, &[])
         };
         assert!(is_witnessed(8, [front, back]) && !is_witnessed(9, [front, back]));
         assert!(!is_witnessed(8, [front, (Node(4), BACK)]), "nobody asked that one");

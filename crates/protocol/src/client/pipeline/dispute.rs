@@ -71,7 +71,7 @@ impl Pipeline {
     ) -> bool {
         let unproven = self.replicas.iter().filter(|it| !self.ledger.vouches_for(it.peer(), it.span));
         let unproven = Vec::from_iter(unproven.map(|it| it.id.epoch));
-        self.ledger.strike(&are_spoilt);
+        self.ledger.strike(|_, peer, span| are_spoilt(peer, span));
         let [first, next] =
             [self.ledger.first(), progress.released.position].map(|it| progress.tokens.hash_at(it));
         let mut in_order = Vec::from_iter(self.replicas.iter().map(|it| (it.span, it.id.epoch)));
@@ -82,7 +82,7 @@ impl Pipeline {
             let (peer, source) = (replica.peer(), replica.last_source().filter(|_| span.start > 0));
             let is_in_doubt = source.is_some_and(|it| closed.contains(&it) && unproven.contains(&it));
             if are_spoilt(peer, span) || is_in_doubt && !self.ledger.links(peer, span, first) {
-                self.ledger.strike(|other, blocks| other == peer && span.covers(blocks));
+                self.ledger.strike(|it, _, _| it == epoch);
                 self.replicas.remove(epoch).close(now, shared, false);
                 closed.push(epoch);
             } else if source.is_some_and(|it| closed.contains(&it) || misled.contains(&it))
@@ -102,9 +102,7 @@ impl Pipeline {
             return true;
         }
         for epoch in misled {
-            let (peer, span) =
-                self.replicas.get(epoch).map(|it| (it.peer(), it.span)).expect("it is not closed");
-            self.ledger.strike(|other, blocks| other == peer && span.covers(blocks));
+            self.ledger.strike(|it, _, _| it == epoch);
             self.replicas.reopen_one(now, shared, epoch, progress.released.position);
         }
         false

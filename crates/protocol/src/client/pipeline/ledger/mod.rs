@@ -138,6 +138,19 @@ impl Ledger {
         }
     }
 
+    /// The blocks of a sole holder that the delivered tokens rest on, if another holder has contradicted it there.
+    pub fn contested(&self) -> Option<Span> {
+        let last = self.last.as_ref().filter(|it| !it.sheet.is_judged)?;
+        match ways::judge(&last.sheet.receipts, last.tokens, &last.rows) {
+            Verdict::Split { blocks, peers } | Verdict::Outvoted { blocks, peers } => last
+                .rests_on
+                .iter()
+                .any(|hop| hop.1.overlaps(blocks) && peers.contains(&hop.0))
+                .then_some(blocks),
+            _ => None,
+        }
+    }
+
     /// The sole holders have changed, and so may a verdict.
     pub fn reconsider(&mut self) {
         self.sheets_mut().for_each(|sheet| sheet.is_judged = false);
@@ -178,12 +191,14 @@ impl Ledger {
             .collect()
     }
 
-    /// Drops the receipts that `are_void`, by peer and blocks, except those of the delivered tokens.
-    pub fn strike(&mut self, are_void: impl Fn(NodeId, Span) -> bool) {
-        self.waiting.iter_mut().for_each(|sheet| sheet.retain(|_, it| !are_void(it.peer, it.span)));
+    /// Drops the receipts that `are_void`, by their replica's epoch, peer and blocks, except those of the delivered tokens.
+    pub fn strike(&mut self, are_void: impl Fn(u32, NodeId, Span) -> bool) {
+        self.waiting
+            .iter_mut()
+            .for_each(|sheet| sheet.retain(|epoch, it| !are_void(epoch, it.peer, it.span)));
         if let Some(last) = &mut self.last {
             let mut sheet = std::mem::take(&mut last.sheet);
-            sheet.retain(|_, it| last.has_used(it) || !are_void(it.peer, it.span));
+            sheet.retain(|epoch, it| last.has_used(it) || !are_void(epoch, it.peer, it.span));
             last.sheet = sheet;
         }
     }

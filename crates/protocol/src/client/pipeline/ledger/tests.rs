@@ -184,7 +184,7 @@ fn a_replica_that_joins_with_another_history_is_outvoted_by_the_last_token() {
     ledger.confirm(TRUE, &ROW);
     add(&mut ledger, (3, [0, 3], [0, 7]));
     assert_eq!(ledger.judge_last(&none), Verdict::Outvoted { blocks: Span::new(0, 3), peers: vec![id(3)] });
-    ledger.strike(|_, _| true);
+    ledger.strike(|_, _, _| true);
     assert_eq!(ledger.judge_last(&none), Verdict::Confirmed);
 }
 
@@ -198,6 +198,7 @@ fn a_sole_holder_needs_no_witness_in_its_own_blocks_alone_and_outvotes_nobody() 
     ledger.confirm(TRUE, &ROW);
     assert_eq!(ledger.rests_on(), [(id(1), FRONT)]);
     add(&mut ledger, (3, [0, 1], [0, 7]));
+    assert_eq!(ledger.contested(), Some(FRONT));
     assert_eq!(ledger.judge_last(&sole), Verdict::Split { blocks: FRONT, peers: vec![id(1), id(3)] });
     add(&mut ledger, (4, [0, 1], [0, 7]));
     assert_eq!(ledger.judge_last(&sole), Verdict::Outvoted { blocks: FRONT, peers: vec![id(1)] });

@@ -72,15 +72,18 @@ impl Pipeline {
         &self.replicas.witnesses
     }
 
-    /// The same without any that have become hops, and have yet to be replaced.
+    /// The same without any that have yet to be asked for, or have become hops.
     pub fn present_witnesses(&self) -> impl Iterator<Item = (NodeId, Span)> {
         let is_hop =
             |it: &Hop| self.route().iter().any(|hop| hop.peer == it.peer && hop.span.overlaps(it.span));
-        let present = self
-            .witnesses()
-            .iter()
-            .filter(move |it| !is_hop(it) || self.replicas.sole.trusts(it.peer, it.span));
-        present.map(|it| (it.peer, it.span))
+        let is_new = |it: &Replica| {
+            it.phase == Phase::Cached && it.parent().is_none_or(|parent| parent.id.session != it.id.session)
+        };
+        let is_present = move |it: &&Hop| match is_hop(it) {
+            true => self.replicas.sole.trusts(it.peer, it.span),
+            false => self.replicas.get(it.epoch).is_some_and(|it| !is_new(it)),
+        };
+        self.witnesses().iter().filter(is_present).map(|it| (it.peer, it.span))
     }
 
     /// From now on these `sole` holders need no witness. They get one again in those of their blocks that a second holder has `deserted`.

@@ -154,8 +154,9 @@ impl Audit {
     /// Why the answer must not end normally, if so.
     pub fn objection(&self, shared: &Shared, pipeline: &Pipeline) -> Option<GenerateError> {
         let is_convicted = pipeline.ledger.rests_on().iter().any(|hop| shared.reputation.is_convicted(hop.0));
-        let contradicted =
-            || self.question.as_ref().map(|it| GenerateError::Contradicted { blocks: it.blocks });
+        // A receipt may have come while the last token was being picked, and not have been ruled on.
+        let contested = || self.question.as_ref().map(|it| it.blocks).or_else(|| pipeline.ledger.contested());
+        let contradicted = || contested().map(|blocks| GenerateError::Contradicted { blocks });
         (is_convicted || pipeline.ledger.is_shaken())
             .then_some(GenerateError::Disproved)
             .or_else(contradicted)
