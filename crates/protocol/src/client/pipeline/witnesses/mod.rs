@@ -18,7 +18,7 @@ use super::replan::{Search, Shortage, Situation, Stage};
 use super::route_state::RouteState;
 use super::{Exclusions, Hop, Pipeline};
 use crate::client::progress::{Progress, WaitReason};
-use crate::client::replica::Replica;
+use crate::client::replica::{Phase, Replica};
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
 use crate::limits::SEARCH_PERIOD;
