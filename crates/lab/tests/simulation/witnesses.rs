@@ -68,7 +68,9 @@ fn a_witness_is_cut_again_without_a_pause_once_its_hop_has_been_replaced_by_two(
     assert_eq!(ends(story.witnesses()), [8]);
     story.strike_server_of(0, Fault::Crash);
     story.run_until_delivered(999);
-    assert_eq!(ends(&story.session().routes.last().unwrap().chain), [4, 8]);
+    // The route may then move on to the peer that its old witness has left.
+    let (routes, witnesses) = (&story.session().routes, &story.session().witnesses);
+    assert!(routes.iter().zip(witnesses).any(|it| [it.0, it.1].map(|it| ends(&it.chain)) == [[4, 8]; 2]));
     assert_eq!(ends(story.witnesses()), [4, 8]);
     assert!(pause_ms(&story.ends_well().tokens[450..]) < 500);
 }

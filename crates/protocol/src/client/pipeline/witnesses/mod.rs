@@ -21,8 +21,8 @@ use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::{Phase, Replica};
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
-use crate::limits::SEARCH_PERIOD;
-use crate::time::from_ms;
+use crate::limits::{NOTABLE_PAUSE, SEARCH_PERIOD};
+use crate::time::{from_ms, to_ms};
 use crate::{NodeId, Span, Time};
 
 pub(super) struct Witnesses {
@@ -159,7 +159,7 @@ impl Pipeline {
             if self.witnesses.due.take_if(|at| *at <= now).is_some() {
                 self.plan_witnesses(now, shared, progress, &hops);
             }
-            self.let_next_witnesses_in(now);
+            self.let_next_witnesses_in(now, progress);
         }
         if !progress.released.has_tokens {
             self.forecast.prefill_ms = self.forecast.prefill_ms.max(self.witnesses.catch_up_ms);
@@ -266,12 +266,14 @@ impl Pipeline {
     }
 
     /// Lets the next witnesses take over where they have caught up.
-    fn let_next_witnesses_in(&mut self, now: Time) {
+    fn let_next_witnesses_in(&mut self, now: Time, progress: &Progress<'_>) {
         let (hops, next) = (self.route(), &self.replicas.next_witnesses);
         if next.is_empty() || self.witnesses.disputed.is_some() || self.state.is_broken() {
             return;
         }
-        let position = self.witnesses.step.0.max(1);
+        // A longer chain of them is always a moment behind the present one, however long it has kept up.
+        let lag = (1.0 + to_ms(NOTABLE_PAUSE) / progress.pace_ms) * progress.tokens_per_trip;
+        let position = self.witnesses.step.0.saturating_sub(lag as u32).max(1);
         let is_ready = |hop: &Hop| self.replicas.get(hop.epoch).is_some_and(|it| it.receipted >= position);
         let chain = cuts::spliced(self.witnesses(), next, is_ready);
         if chain != self.witnesses() && cuts::vouching_for_itself(hops, &chain, &self.replicas.sole).is_none()

@@ -27,6 +27,7 @@ impl Pipeline {
         let step = (released.position, self.replicas.iter().filter(|it| owes(it, released.position)).count());
         let (position, owing) = std::mem::replace(&mut self.witnesses.step, step);
         if step.0 > position {
+            self.let_next_witnesses_in(now, progress);
             self.on_confirmed(now, step.0);
         }
         if step.0 != position || step.1 < owing {
@@ -53,7 +54,6 @@ impl Pipeline {
 
     /// The positions before this one have been confirmed.
     fn on_confirmed(&mut self, now: Time, position: u32) {
-        self.let_next_witnesses_in(now);
         let is_through = |epoch| self.replicas.get(epoch).is_some_and(|it| it.receipted >= position);
         let is_proven = self.replicas.witnesses.iter().all(|it| is_through(it.epoch));
         for witness in self.replicas.iter_mut().filter(|it| it.is_witness() && it.receipted >= position) {
