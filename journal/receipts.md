@@ -65,6 +65,8 @@ A peer with two strikes is barred, as far as the swarm can spare it. So a single
 | a forged receipt stopped a session for good, with no dispute | between two pieces of a witness no second way settles the hash, so a false one looks like a late one | a reader whose source has spoken, and whom no way reaches, is misfed |
 | a liar's tap kept the third from deciding, and the session waited for it | the third was there | only a third that has yet to speak is waited for |
 | two honest holders were barred in turn, without rest | a spoilt reader blamed each | a reader that has not answered for the last confirmed position is closed, and barring a peer again is no new try |
+| a session of `liars.toml` waited 19 s, with all its receipts sent | closing a liar's reader struck out the receipts of that peer in those blocks, and so those of its other replica | receipts are struck out by replica |
+| an outvoted witness cost a replay of up to a page on every hop, and its conviction another | each verdict took the held tokens back | only its readers go back, unless a hop may have had false rows |
 | the fuzzer showed a wrong token | its forger had repeated the hash of another liar, which is collusion | its worlds have no other liar |
 
 ## Sole holders
@@ -74,4 +76,33 @@ the peer is given a second replica of just those blocks, which the witness befor
 
 A holder that comes back is a witness in the background. One that joins a holder which was always alone only stands by, as today: as a witness it could end a right answer by contradicting it.
 
+## Figures
 
+All are simulated, and each is one run.
+
+```sh
+relay lab run scenarios/liars.toml --simulate --set seed=7 --strategy witnesses=true
+```
+
+| `liars.toml`, seed 7 | broken promises | pause p99 | longest pause | pace p99 |
+| --- | --- | --- | --- | --- |
+| two pipelines, before the wider hash | 0 | 3.4 s | | |
+| the first form of witnesses | 51 | 84 s | | |
+| the ledger and the disputes above, with every verdict taking tokens back | 1 | 4.3 s | 15 s | 302 ms |
+| taking none back for a witness's lie | 1 | 2.8 s | 19 s | 289 ms |
+LIARS
+The planner of witnesses changed between these runs too, so no row is the gain of one change alone. Seed 7 was used for finding the bugs, and no other seed has been run.
+
+FUZZ
+
+## What is open
+
+- **Fourteen tests of `strangers` say what only two pipelines do.** `tests/strangers/witnessed.rs` lists them, and runs the rest with witnesses. Nine rest on a sole holder's computing twice, and two on sides in follow-ups.
+  Two more, of `late_tokens.rs` and `holdups.rs`, expect a witness to send rows. `WITNESSES=1` runs the simulator's stories with witnesses too, and those are not yet held to it.
+- **A sole holder that changes its answers is no longer caught by itself.** Two chains through it used to differ when its fault began between their steps.
+- **Tokens come later after a loss.** Up to 31 that were held may still be confirmed, where two pipelines deliver five. An `unverified` notice may come as many tokens early.
+- **A sole holder with two hops keeps the rows of both.** In a KV cache that the answer nearly fills, the session may then replay over and over: 3 of 200 seeds with `--liars --where-possible --cache-ends --drafts`.
+  That cause is a guess from one trace.
+- **A machine that comes back with a new key is a new peer.** Its receipts from before and after can confirm a held token between them. That is [two peers that collude](bugs/k1c-two-peers-collude.md), with no address to tell by.
+- A witness of a request that records sends the client its recording too, which only its hashes need.
+- Ordinary sessions still settle their disputes with sides.

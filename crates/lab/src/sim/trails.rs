@@ -35,8 +35,8 @@ pub(super) enum Footstep {
     Fed { reader: ReplicaId, from: Node, serial: u32, positions: Range<u32> },
     /// A client has been given a replica's outputs.
     Copied { source: ReplicaId, from: Node, positions: Range<u32> },
-    /// And its receipts.
-    Receipted { source: ReplicaId, from: Node, positions: Range<u32> },
+    /// And its receipts. A machine whose disk has been wiped gives those as another peer.
+    Receipted { source: ReplicaId, from: Identity, positions: Range<u32> },
 }
 
 impl Footstep {
@@ -62,7 +62,8 @@ impl Footstep {
     }
 
     /// That of a message which is being taken in.
-    pub fn of_received(from: Node, to: Node, message: &Message) -> Option<Footstep> {
+    pub fn of_received(sender: Identity, to: Node, message: &Message) -> Option<Footstep> {
+        let from = sender.node;
         match *message {
             Message::Inputs { to: reader, serial, ref rows, .. } if rows.count() > 0 => {
                 Some(Footstep::Fed { reader, from, serial, positions: rows.start..rows.end() })
@@ -85,7 +86,7 @@ impl Footstep {
             }
             Message::Receipts { id: source, start, ref hashes, .. } => {
                 let positions = start..start.saturating_add(hashes.len() as u32);
-                Some(Footstep::Receipted { source, from, positions })
+                Some(Footstep::Receipted { source, from: sender, positions })
             }
             _ => None,
         }
@@ -125,8 +126,9 @@ struct Replica {
     neighbours: Vec<Neighbour>,
     /// The outputs that have reached its client.
     copied: Positions,
-    /// The receipts that have.
+    /// The receipts that have, and how often its peer's disk had been wiped.
     receipted: Positions,
+    disk: u32,
 }
 
 struct Neighbour {
@@ -144,8 +146,19 @@ impl Trails {
             Footstep::Opened { session, id, client, peer, span, parent } => {
                 self.replicas.entry(id).or_insert_with(|| {
                     self.sessions.entry(session).or_default().replicas.push(id);
-                    let (subscriptions, fed, neighbours, copied, receipted) = Default::default();
-                    Replica { client, peer, span, parent, subscriptions, fed, neighbours, copied, receipted }
+                    let (subscriptions, fed, neighbours, copied, receipted, disk) = Default::default();
+                    Replica {
+                        client,
+                        peer,
+                        span,
+                        parent,
+                        subscriptions,
+                        fed,
+                        neighbours,
+                        copied,
+                        receipted,
+                        disk,
+                    }
                 });
             }
             Footstep::Copied { source, from, positions } => {
@@ -154,8 +167,9 @@ impl Trails {
                 }
             }
             Footstep::Receipted { source, from, positions } => {
-                if let Some(replica) = self.replicas.get_mut(&source).filter(|it| it.peer == from) {
+                if let Some(replica) = self.replicas.get_mut(&source).filter(|it| it.peer == from.node) {
                     replica.receipted.add(positions);
+                    replica.disk = from.disk;
                 }
             }
             Footstep::Confirmed { reader, to, serial, end } => {
@@ -303,7 +317,7 @@ impl<'a> Row<'a> {
         let receipts =
             SmallVec::<[_; 32]>::from_iter(own().filter(|it| it.receipted.contains(self.position)));
         let has_two = |block| {
-            let mut peers = receipts.iter().filter(|it| it.span.contains(block)).map(|it| it.peer);
+            let mut peers = receipts.iter().filter(|it| it.span.contains(block)).map(|it| (it.peer, it.disk));
             peers.next().is_some_and(|first| peers.any(|other| other != first))
         };
         let is_asked = |&witness: &(Node, Span)| {
@@ -444,7 +458,11 @@ mod tests {
                 span,
                 parent: None,
             });
-            trails.note(Footstep::Receipted { source: id(epoch), from: peer, positions: 0..end });
+            trails.note(Footstep::Receipted {
+                source: id(epoch),
+                from: Identity { node: peer, disk: 0 },
+                positions: 0..end,
+            });
         }
         let is_witnessed = |position, witnesses: [_; 2]| {
             let row = Row { all: &trails.replicas, own: &trails.sessions[&SESSION].replicas, position };
