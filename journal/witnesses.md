@@ -61,6 +61,8 @@ The next world is a sixth of the main job in one region, with 220 sessions: 18 r
 
 Those last runs also had 32 tokens that the check of routes called stray. All came after their user had been told of unverified blocks, which that check did not yet allow for. They have not been run again since it does.
 
+`chats-defaults`, seed 1, broke nothing and refused nobody. Its pace was 165 / 238 ms, where two pipelines have 200 to 268 / 386 to 533, with a `pause_p99` of 5.1 s and a `first_token_p99` of 6.9 s.
+
 **Cutting again is dear where uplinks are full.** Its rows are a debt, and an indebted link asks far more for every draft. So a witness is cut again only while the hop that would fill it sends for under half
 of the time. Until then a dispute takes the spares of the two or three hops in that stretch, side by side, and two peers have a longer stretch to collude in. Under this load that leaves a third of the sessions
 with a witness across a hop's end, against 8% in `agents-defaults`.
@@ -85,4 +87,4 @@ One peer's pieces on both sides of a hop's end pass their rows within that peer.
 - **A target can take a witness from a route that still works**, where a hop is leaving and that witness's peer is the only other holder. Tokens then wait for the target's replay: 4.6 s in seed 3 of
   `friends-defaults`, told as `repairing`, which broke a promise. The target should open a replica of its own there.
 - **A witness's steps are not counted in its peer's load**, as a standby's are not, although they can become as urgent as a hop's.
-- **The main job, `herd-defaults` and `chats-defaults` have not been run to their end** with this design, and no figure here is of a fresh seed.
+- **The main job and `herd-defaults` have not been run to their end** with this design, and no figure here is of a fresh seed.
