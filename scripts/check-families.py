@@ -81,6 +81,13 @@ DEEPSEEK_V4 = {
     "o_lora_rank": 32, "sliding_window": WINDOW, "index_n_heads": 16, "index_head_dim": 16, "index_topk": 6, "n_routed_experts": 4,
     "num_experts_per_tok": 2, "moe_intermediate_size": 32, "swiglu_limit": 1.5, "rope_theta": 1000.0, "compress_rope_theta": 5000.0,
     "max_position_embeddings": 1024, "rope_scaling": {"type": "yarn", "factor": 8.0, "original_max_position_embeddings": 128}}
+# Its limits are low enough to be reached, and its head is padded.
+INKLING_2 = {
+    "num_hidden_layers": 3, "vocab_size": VOCABULARY + 16, "unpadded_vocab_size": VOCABULARY, "swa_num_attention_heads": 6,
+    "swa_num_key_value_heads": 1, "swa_head_dim": 16, "sliding_window_size": WINDOW, "d_rel": 4, "rel_extent": 70,
+    "log_scaling_n_floor": 20, "log_scaling_alpha": 0.25, "qk_l2_clip_threshold": 3.5, "rel_l2_clip_threshold": 2.0,
+    "n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 32, "route_scale": 2.0, "mlp_gate_softcap": 1.0,
+    "mlp_up_softcap": 2.0, "final_logit_softcapping": 3.0, "rms_norm_eps": 0.01, "tie_word_embeddings": False}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -144,6 +151,11 @@ CHECKPOINTS = {
     "glm-5.2": ("glm_moe_dsa", {
         **DEEPSEEK, **UNGROUPED, **INDEXER, "n_routed_experts": 4, "num_experts_per_tok": 2, "num_hidden_layers": 3,
         "indexer_types": ["full", "shared", "shared"], "rope_parameters": {"rope_type": "default", "rope_theta": 1000.0}}),
+    "inkling2": ("inkling2_text", {**INKLING_2, "n_layers_per_attn_res_block": 1, "conv_kernel_size": 3,
+                                   "layer_types": ["hybrid", "hybrid_sliding", "hybrid"]}),
+    # As it is published: with its publisher's names for settings, and its experts in MXFP8.
+    "inkling2-mxfp8": ("inkling2_text", {**INKLING_2, "n_layers_per_attn_res_block": 2,
+                                         "layer_types": ["hybrid_sliding", "hybrid", "hybrid_sliding"]}),
 }
 VISION = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1, "patch_size": 2}
 QWEN_VISION = {"hidden_size": 8, "intermediate_size": 8, "depth": 1, "num_heads": 1, "patch_size": 2, "out_hidden_size": 8,
@@ -165,6 +177,7 @@ WRAPPERS = {
                                       "out_hidden_size": 32, "projector_hidden_size": 8}),
     "minimax-m3": ("minimax_m3_vl", {"vision_config": {**VISION, "image_size": 4}, "projector_hidden_size": 8}),
     "qwen4-moe": ("qwen4_moe", {"vision_config": QWEN_VISION}),
+    "inkling2-mxfp8": ("inkling2", {"vision_config": {**VISION, "posemb_grid_size": 2, "projection_hidden_dim": 8}}),
 }
 # The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
 WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
@@ -195,6 +208,8 @@ def make_model(name, width, **changes):
     if name in WRAPPERS:
         config.tie_word_embeddings = is_tied = settings.get("tie_word_embeddings", False)
         whole = {**json.loads(json.dumps(WRAPPERS[name][1])), "text_config": config, "tie_word_embeddings": is_tied}
+        if kind == "inkling2_text":
+            whole["vision_config"]["text_hidden_size"] = width
         config, maker = transformers.AutoConfig.for_model(WRAPPERS[name][0], **whole), transformers.AutoModelForImageTextToText
     model = maker.from_config(config, attn_implementation="eager").eval()
     torch.manual_seed(1)
@@ -210,6 +225,10 @@ def make_model(name, width, **changes):
             tensor.copy_(0.875 + steps / 4)
         elif kind == "gemma4_text" and "q_norm" in key:  # Nothing else scales its attention.
             tensor.copy_((1 + steps / 8) / 4)
+        elif key.endswith("_input.query"):
+            tensor.copy_(steps)
+        elif key.endswith("relative_position_bias.linear.weight"):
+            tensor.copy_(steps / 2 ** (width.bit_length() // 2))
         elif "norm" in key:
             lacks_one = kind.startswith(("gemma3", "qwen3_5", "qwen4", "minimax_m3")) and "linear_attn" not in key
             lacks_one |= kind == "muse_glimmer_text" and "layernorm" in key
@@ -346,6 +365,29 @@ def to_fp4(model, folder, settings):
     return model
 
 
+def to_mxfp8(model, folder):
+    """Stores Inkling 2 as it is published. Its experts' weights stay what they are, but each 32 have a scale of their own."""
+    def change(key, tensor):
+        if ".experts." not in key:
+            return {key: tensor}
+        exponents = torch.randint(-8, -4, (*tensor.shape[:2], tensor.shape[2] // 32))
+        codes = (tensor / 2.0 ** exponents.repeat_interleave(32, 2)).to(torch.float8_e4m3fn)
+        widened[key] = Fp8Dequantize(None)._dequantize_one(codes, (2.0**exponents).to(torch.float8_e8m0fnu))
+        return {key: codes, key + "_scale": (127 + exponents).to(torch.uint8)}
+
+    plain, widened = folder.with_name("plain"), {}
+    shutil.copytree(folder, plain)
+    text = json.loads((folder / "config.json").read_text())["text_config"]
+    names = {"conv_kernel_size": "sconv_kernel_size", "max_position_embeddings": "model_max_length", "moe_intermediate_size": "intermediate_size"}
+    text = {names.get(key, key): value for key, value in text.items()}
+    text["local_layer_ids"] = [block for block, kind in enumerate(text.pop("layer_types")) if kind == "hybrid_sliding"]
+    rewrite(folder, {"text_config": text | {"use_gate_bias": True, "q_bias": False, "n_shared_experts": 0}}, change)
+    rewrite(plain, {}, lambda key, tensor: {key: widened.get(key, tensor)})
+    model = type(model).from_pretrained(plain, dtype=torch.float32, attn_implementation="eager")
+    shutil.rmtree(plain)
+    return model
+
+
 def as_published(folder, settings):
     """transformers saves some settings in another form than their publishers, and we gave it theirs."""
     text = json.loads((folder / "config.json").read_text())["text_config"]
@@ -375,11 +417,13 @@ def build(name, width, llama_cpp, out):
     """Writes the checkpoint's files in `out`, and returns the logits that each of them must give."""
     model, folder, positions = make_model(name, width), out / "folder", positions_of(name)
     save(model, folder)
+    if name.endswith("mxfp8"):
+        return {"folder": logits(to_mxfp8(model, folder), positions)}
     if name.endswith("fp8"):
         theirs = logits(to_fp8(model, folder), positions)
         shutil.rmtree(out / "plain")
         return {"folder": theirs}
-    if name in ["minimax-m3-text", "qwen4", "deepseek-v4"]:
+    if name in ["minimax-m3-text", "qwen4", "deepseek-v4", "inkling2"]:
         return {"folder": logits(model, positions)}
     if name == "deepseek-v4-fp4":
         return dict.fromkeys(["folder", "model.gguf"], logits(to_fp4(model, folder, CHECKPOINTS[name][1]), positions))

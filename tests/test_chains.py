@@ -19,7 +19,7 @@ PROMPT = [2 + (i * i + i // 7) % 46 for i in range(230)]
 ANSWER_TOKENS = 60
 SAMPLING = {"temperature": 0.3, "seed": 5, "logit_bias": {"1": -100}}
 NAMES = ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text",
-         "qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"]
+         "qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2", "inkling2-mxfp8"]
 
 
 @pytest.fixture(scope="module")

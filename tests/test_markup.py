@@ -1,4 +1,4 @@
-"""Gemma 4, MiniMax-M3 and Muse Glimmer think and call a tool in their own markup, through every API.
+"""Gemma 4, MiniMax-M3, Muse Glimmer and Inkling 2 think and call a tool in their own markup, through every API.
 
 The model follows a script, as in `actor.py`. The templates keep only the markup. To try published ones as well, put them into
 a folder under names that begin as ours do, and name it in CHAT_TEMPLATES.
@@ -29,9 +29,13 @@ SCRIPTS = {
                      [" to=weather", "<|message|>", '<atem:function_calls>\n<atem:invoke name="weather">\n',
                       '<atem:parameter name="city">Oslo</atem:parameter>\n<atem:parameter name="days">[2]</atem:parameter>\n',
                       "</atem:invoke>\n</atem:function_calls>"], "<|eos|>"),
+    "inkling2": (["<|message_model|>", "<|content_thinking|>", "Hm.", "<|end_message|>"],
+                 ["<|message_model|>", "weather", "<|content_invoke_tool_json|>", '{"name":"weather","args":{"city":"Oslo","days":[2]}}',
+                  "<|end_message|>"], "<|eos|>"),
 }
 CONTROLS = ["<|eos|>", "<|turn>", "<turn|>", "<|channel>", "<channel|>", "<|tool_call>", "<tool_call|>", "<|tool_response>", "<tool_response|>", QUOTE,
-            "[e~[", MARK, "<tool_call>", "</tool_call>", "<mm:think>", "</mm:think>", "<|start|>", "<|message|>", "<|eom|>", "<|eot|>"]
+            "[e~[", MARK, "<tool_call>", "</tool_call>", "<mm:think>", "</mm:think>", "<|start|>", "<|message|>", "<|eom|>", "<|eot|>",
+            "<|message_model|>", "<|content_thinking|>", "<|content_text|>", "<|content_invoke_tool_json|>", "<|end_message|>"]
 TEMPLATES = {f"{path.parent.name}/{path.stem}": (name, path) for name in SCRIPTS for folder in FOLDERS for path in sorted(Path(folder).glob(f"{name}*"))}
 
 QUESTION = [{"role": "user", "content": "Rain in Oslo?"}]

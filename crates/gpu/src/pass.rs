@@ -198,7 +198,7 @@ impl Pass<'_> {
             Activation::ClampedSwiGlu { sharpness, limit } => {
                 self.elementwise("clamped_swiglu", rows, 1, RowArgs { sharpness, limit, ..plain })
             }
-            Activation::GatedGelu | Activation::CappedSwiGlu { .. } => {
+            Activation::GatedGelu | Activation::CappedSwiGlu { .. } | Activation::SoftCappedSwiGlu { .. } => {
                 unreachable!("the plan leaves it to the CPU")
             }
         }

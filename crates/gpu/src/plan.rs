@@ -193,6 +193,7 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
         }
         Projection::Gated(_) | Projection::Varied(_, Variation::Gate) => return Err("gated attention".into()),
         Projection::Recurrent(_) | Projection::SigmoidRecurrent(_) => return Err("a recurrent state".into()),
+        Projection::Relative(_) => return Err("biases by distance".into()),
         Projection::Following(..) => return Err("another block's picks".into()),
         Projection::Compressed(_) | Projection::Varied(_, Variation::GatedWithIndexer(_)) => {
             return Err("summaries of positions".into());

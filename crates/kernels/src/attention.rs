@@ -52,6 +52,19 @@ impl Kernels {
         scratch: &mut AttentionScratch,
         outputs: &mut [f32],
     ) {
+        self.attend_with_biases(cache, attention, &[], queries, scratch, outputs);
+    }
+
+    /// The same, with `biases[heads][distances]` added to the products before they are scaled. Further keys have none.
+    pub fn attend_with_biases(
+        self,
+        cache: &KvCache,
+        attention: Attention<'_>,
+        biases: &[f32],
+        queries: &[f32],
+        scratch: &mut AttentionScratch,
+        outputs: &mut [f32],
+    ) {
         let (key_width, value_width) = (cache.shape.key_width, cache.shape.value_width);
         let heads = queries.len() / key_width;
         assert!(
@@ -77,7 +90,8 @@ impl Kernels {
             let sinks = attention.sinks.get(first..).unwrap_or_default();
             let queries = &queries[first * key_width..][..count * key_width];
             let outputs = &mut outputs[first * value_width..][..count * value_width];
-            run(self, cache, Attention { sinks, ..attention }, queries, scratch, outputs);
+            let biases = &biases[biases.len() / heads * first..][..biases.len() / heads * count];
+            run(self, cache, Attention { sinks, ..attention }, biases, queries, scratch, outputs);
             first += count;
         }
     }
@@ -90,6 +104,7 @@ fn attend<const HEADS: usize, const HALF: bool>(
     kernels: Kernels,
     cache: &KvCache,
     attention: Attention<'_>,
+    biases: &[f32],
     queries: &[f32],
     scratch: &mut AttentionScratch,
     outputs: &mut [f32],
@@ -124,6 +139,7 @@ fn attend<const HEADS: usize, const HALF: bool>(
                 let keys = Strips::<HALF>::new(simd, page, 0..shape.key_width, ahead);
                 let values = Strips::<HALF>::new(simd, page, shape.value_dimensions(), ahead);
                 let mut weights = keys.scores(simd, columns);
+                add_biases(&mut weights, biases, attention.position - first);
                 let decays = weigh(&mut softmaxes, &mut weights, attention.scale * LOG2_E, slots);
                 values.accumulate(simd, &weights, &decays, sums);
             }
@@ -136,6 +152,27 @@ fn attend<const HEADS: usize, const HALF: bool>(
             }
         })
     })
+}
+
+/// For a page whose first position lies at `distance`.
+#[inline(always)]
+fn add_biases<S: Simd, const HEADS: usize>(
+    products: &mut [Strip<S>; HEADS],
+    biases: &[f32],
+    distance: usize,
+) {
+    let distances = biases.len() / HEADS;
+    if distances == 0 || distance >= distances + PAGE_POSITIONS {
+        return;
+    }
+    for (strip, biases) in products.iter_mut().zip(biases.chunks_exact(distances)) {
+        for (vector, product) in strip.iter_mut().enumerate() {
+            let bias = |lane| {
+                biases.get(distance.wrapping_sub(vector * LANES + lane)).map_or(0.0, |&it| bounded(it))
+            };
+            *product += f32x16::from_fn(product.simd, bias);
+        }
+    }
 }
 
 /// The keys or the values of one page, a dimension at a time.

@@ -20,7 +20,7 @@ pub struct Cache {
 #[derive(Clone, Debug, Default)]
 struct Extras {
     summaries: Vec<SummaryCache>,
-    ngrams: Trail,
+    trails: Vec<Trail>,
 }
 
 #[derive(Clone, Debug)]
@@ -105,7 +105,7 @@ impl Cache {
             }
             if let Some(extras) = &mut self.extras {
                 extras.summaries.iter_mut().for_each(|cache| cache.truncate(positions as usize));
-                extras.ngrams.truncate(positions as usize);
+                extras.trails.iter_mut().for_each(|trail| trail.truncate(positions as usize));
             }
         }
     }
@@ -150,8 +150,11 @@ impl Cache {
         self.extras.as_mut().map_or(&mut [], |extras| &mut extras.summaries)
     }
 
-    pub(crate) fn ngrams(&mut self) -> &mut Trail {
-        &mut self.extras.get_or_insert_default().ngrams
+    /// One of the few that a block has, for n-grams or convolutions.
+    pub(crate) fn trail(&mut self, index: usize) -> &mut Trail {
+        let trails = &mut self.extras.get_or_insert_default().trails;
+        trails.resize(trails.len().max(index + 1), Trail::default());
+        &mut trails[index]
     }
 
     pub(crate) fn recurrent(&mut self) -> &mut RecurrentCache {

@@ -404,7 +404,12 @@ impl From<Checkpoint> for Model {
             recurrence: CacheCost::of_blocks(config, precision)
                 .filter_map(CacheCost::recurrence)
                 .reduce(Recurrence::max),
-            upkeep: config.layers.iter().map(|layer| layer.attention.upkeep(precision)).max().unwrap_or(0),
+            upkeep: config
+                .layers
+                .iter()
+                .map(|layer| layer.attention.upkeep(config.width, precision))
+                .max()
+                .unwrap_or(0),
             inputs: Some(inputs).filter(|inputs| inputs.iter().any(|&row| row != RowShape::plain(width))),
         };
         Model::new(info, Origin::Checkpoint(Arc::new(checkpoint)))

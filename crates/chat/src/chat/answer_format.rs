@@ -1,7 +1,7 @@
 //! The markup of one answer. A grammar holds the model to it, and a reader takes it apart.
 
 use super::parameter::Parameters;
-use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, atem, harmony};
+use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, atem, harmony, inkling};
 use crate::{ChatModel, Model, Tool};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,7 @@ impl AnswerFormat {
             ThoughtFormat::Tags(tags) => self.may_think() && tags.controls().contains(&spelling),
             ThoughtFormat::Harmony => harmony::CONTROLS.contains(&spelling),
             ThoughtFormat::Atem => atem::CONTROLS.contains(&spelling),
+            ThoughtFormat::Inkling => inkling::CONTROLS.contains(&spelling),
         };
         marks_thoughts || self.calls.as_ref().is_some_and(|calls| calls.mentions(spelling))
     }

@@ -5,6 +5,7 @@ pub(crate) mod atem;
 mod call_format;
 mod effort;
 pub(crate) mod harmony;
+pub(crate) mod inkling;
 mod jinja;
 mod json;
 mod layout;
@@ -259,6 +260,7 @@ impl Chat {
             _ if !has_tools => None,
             ThoughtFormat::Harmony => None,
             ThoughtFormat::Atem => Some(atem::call_format()),
+            ThoughtFormat::Inkling => Some(inkling::call_format()),
             _ => Some(probe::call_format(template).unwrap_or_else(|| probe::taught_format(template))),
         }
     }

@@ -1,6 +1,6 @@
 //! Ends a model's thoughts when they have had their tokens, by writing their end for it.
 
-use super::{AnswerFormat, AnswerReader, ThoughtFormat, atem, harmony};
+use super::{AnswerFormat, AnswerReader, ThoughtFormat, atem, harmony, inkling};
 use crate::{InputError, Model};
 
 /// Follows one answer. A [`Sampler`](crate::Sampler) obeys it.
@@ -31,6 +31,8 @@ impl ThoughtBudget {
             ThoughtFormat::Harmony => [harmony::NEXT_MESSAGE, harmony::ANSWERS[0]].concat(),
             ThoughtFormat::Atem if format.may_call => atem::NEXT_MESSAGE.into(),
             ThoughtFormat::Atem => [atem::NEXT_MESSAGE, atem::ANSWERS[0]].concat(),
+            ThoughtFormat::Inkling if format.may_call => inkling::END.into(),
+            ThoughtFormat::Inkling => [inkling::END, inkling::ANSWER].concat(),
         };
         let closing = model.try_encode(&closing, false)?;
         let reader = AnswerReader::new(format.clone());
@@ -58,6 +60,12 @@ impl ThoughtBudget {
             let channel = &harmony::THOUGHTS.as_bytes()[harmony::CHANNEL.len()..];
             for (token, is_allowed) in (0..).zip(&mut *allowed).filter(|(_, is_allowed)| **is_allowed) {
                 *is_allowed = model.token_bytes(token).first() != channel.first();
+            }
+        }
+        if self.thoughts == ThoughtFormat::Inkling && self.tokens_left <= self.closing.len() {
+            let tokens = model.try_encode(inkling::THINKING, false).unwrap_or_default();
+            if let [token] = tokens[..] {
+                allowed[token as usize] = false;
             }
         }
         // In ATEM, no recipient may then begin as `self` does, unless a tool does.

@@ -1,6 +1,6 @@
 //! How a model sets its thoughts apart from its answer.
 
-use super::{ChatMessage, ChatTemplate, atem, harmony};
+use super::{ChatMessage, ChatTemplate, atem, harmony, inkling};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -15,6 +15,8 @@ pub(crate) enum ThoughtFormat {
     Harmony,
     /// In messages to itself: see [`atem`].
     Atem,
+    /// In messages of their own kind: see [`inkling`].
+    Inkling,
 }
 
 /// A model thinks between such a pair of tags if its template knows the closing one.
@@ -98,13 +100,16 @@ impl ThoughtFormat {
         if template.source.contains(atem::THOUGHTS) {
             return ThoughtFormat::Atem;
         }
+        if template.source.contains(inkling::THINKING) {
+            return ThoughtFormat::Inkling;
+        }
         let tags = ThoughtTags::ALL.into_iter().find(|tags| template.source.contains(tags.close()));
         tags.map_or(ThoughtFormat::None, ThoughtFormat::Tags)
     }
 
     /// Whether a turn is a series of messages, each with a header.
     pub fn has_messages(self) -> bool {
-        matches!(self, ThoughtFormat::Harmony | ThoughtFormat::Atem)
+        matches!(self, ThoughtFormat::Harmony | ThoughtFormat::Atem | ThoughtFormat::Inkling)
     }
 
     /// Adds to a template's `variables` what its family calls them, unless the caller has.
@@ -122,6 +127,10 @@ impl ThoughtFormat {
                 atem::keep_turns_open(&mut variables["messages"]);
                 ("reasoning_strength", variables.get("reasoning_effort").cloned())
             }
+            ThoughtFormat::Inkling => (
+                "reasoning_effort",
+                variables.get("enable_thinking").filter(|&it| it == false).map(|_| "none".into()),
+            ),
             _ => return,
         };
         if let Some(value) = value {
@@ -148,6 +157,7 @@ impl ThoughtFormat {
             ThoughtFormat::Tags(tags) => (tags.open(), tags.close(), "\n\n"),
             ThoughtFormat::Harmony => (harmony::THOUGHTS, harmony::NEXT_MESSAGE, harmony::ANSWERS[0]),
             ThoughtFormat::Atem => (atem::THOUGHTS, atem::NEXT_MESSAGE, atem::ANSWERS[0]),
+            ThoughtFormat::Inkling => (inkling::THOUGHTS, inkling::END, inkling::ANSWER),
         };
         let (thoughts, content) = self.split(begun);
         let mut start = self.start_after(prompt);

@@ -1,7 +1,7 @@
 //! The rules for a whole turn: its thoughts, which nothing binds, and then an answer or calls.
 
 use super::lark::{GrammarError, Markup, any_of, error};
-use crate::chat::{CallFormat, Start, ThoughtFormat, atem, harmony};
+use crate::chat::{CallFormat, Start, ThoughtFormat, atem, harmony, inkling};
 use crate::{AnswerFormat, Chat};
 
 pub const TEXT: &str = "TEXT: /(?s:.*)/\n";
@@ -26,8 +26,8 @@ pub fn rules(
     if format.thoughts == ThoughtFormat::Harmony {
         return Ok(harmony_rules(chat, format, ending, markup) + TEXT);
     }
-    if format.thoughts == ThoughtFormat::Atem {
-        return Ok(atem_rules(chat, format, ending, markup) + TEXT);
+    if format.thoughts.has_messages() {
+        return Ok(message_rules(chat, format, ending, markup) + TEXT);
     }
     let start = match (format.thoughts, format.start) {
         (ThoughtFormat::Tags(tags), Start::BeforeThoughts | Start::InThoughts) => {
@@ -196,20 +196,38 @@ fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Ma
     )
 }
 
-/// Any number of messages to itself and to the user, and then calls or none. A JSON answer comes last too.
-fn atem_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Markup<'_>) -> String {
-    let (next, to_user) = (markup.literal(atem::NEXT_MESSAGE), markup.any_of(&atem::ANSWERS));
+/// In ATEM and Inkling's markup: any number of messages to itself and to the user, and then calls or none. A JSON answer comes last too.
+fn message_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Markup<'_>) -> String {
+    let is_atem = format.thoughts == ThoughtFormat::Atem;
+    let (next, thoughts, answers, controls, [before_name, after_name]): (_, _, &[_], &[_], _) = match is_atem
+    {
+        true => (
+            atem::NEXT_MESSAGE,
+            atem::THOUGHTS,
+            &atem::ANSWERS,
+            &atem::CONTROLS,
+            [atem::RECIPIENT, harmony::MESSAGE],
+        ),
+        false => (
+            inkling::END,
+            inkling::THOUGHTS,
+            &[inkling::ANSWER],
+            &inkling::CONTROLS,
+            [inkling::START, inkling::CALL],
+        ),
+    };
+    let (next, to_user) = (markup.literal(next), markup.any_of(answers));
     let answer = if ending.is_json { "BLANK? json" } else { "aside" };
-    let (mut turns, mut calls) = (vec![format!("{} aside", markup.literal(atem::THOUGHTS))], String::new());
+    let (mut turns, mut calls) = (vec![format!("{} aside", markup.literal(thoughts))], String::new());
     if !chat.must_call() {
         turns.push(format!("{to_user} answer"));
     }
     if let Some(CallFormat { open, middle, close, .. }) = &format.calls {
-        let header = |_, name: &str| {
-            markup.literal(&[atem::RECIPIENT, name, harmony::MESSAGE, open, name, middle].concat())
-        };
+        let header =
+            |_, name: &str| markup.literal(&[before_name, name, after_name, open, name, middle].concat());
         calls = format!("call: ({}) {}\n", each_tool(ending, header), markup.literal(close));
-        turns.push(if ending.may_repeat { format!("call ({next} call)*") } else { "call".into() });
+        let more = if ending.may_repeat { format!(" ({next} call)*") } else { String::new() };
+        turns.push(format!("call{more} {}", if is_atem { "" } else { &next }));
     }
     let start = match format.start {
         Start::BeforeThoughts => "turn".into(),
@@ -217,11 +235,15 @@ fn atem_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending, markup: Marku
         _ if chat.must_call() => format!("{next} turn"),
         _ => "answer".into(),
     };
-    let or_last = if format.has_free_text { " | WORDS" } else { "" };
+    let or_last = match format.has_free_text {
+        true if is_atem => " | WORDS",
+        true => " | WORDS | message",
+        false => "",
+    };
     format!(
         "start: {start}\nturn: {}\n{calls}answer: {answer}\naside: message turn{or_last}\n\
          message[lazy]: WORDS {next}\nWORDS: TEXT & ~(TEXT {} TEXT)\n",
         turns.join(" | "),
-        markup.any_of(&atem::CONTROLS)
+        markup.any_of(controls)
     )
 }

@@ -224,6 +224,18 @@ impl Extent {
             Extent::Memory(bytes) => bytes.len() as u64,
         }
     }
+
+    /// One of `count` equal pieces.
+    pub fn share(&self, index: usize, count: usize) -> Extent {
+        let length = self.length() / count as u64;
+        let start = index as u64 * length;
+        match self {
+            Extent::File { file, offset, .. } => {
+                Extent::File { file: file.clone(), offset: offset + start, length }
+            }
+            Extent::Memory(bytes) => Extent::Memory(bytes[start as usize..][..length as usize].into()),
+        }
+    }
 }
 
 /// Fills `out` from `skip` bytes into the extents, which must reach that far.

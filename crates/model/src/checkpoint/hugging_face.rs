@@ -31,7 +31,9 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     let quantisation = Quantisation::read(&json["quantization_config"])?;
     let mut hash_constants = Vec::new();
     let mut reader = Reader::new(Dialect::HuggingFace, json);
-    let vocabulary = reader.get("vocab_size").ok_or("it lacks the setting `vocab_size`")?;
+    let is_inkling = json["model_type"] == "inkling2_text";
+    let vocabulary = reader.get(if is_inkling { "unpadded_vocab_size" } else { "vocab_size" });
+    let vocabulary: usize = vocabulary.ok_or("it lacks the setting `vocab_size`")?;
     let may_tie = reader.get("tie_word_embeddings").unwrap_or(false);
 
     check_no_adapter(folder)?;
@@ -39,11 +41,14 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     if inner.is_some() {
         stored = multimodal::text_tensors(stored)?;
     }
-    if json["model_type"] == "deepseek_v4" {
-        let renamed = std::mem::take(&mut stored)
-            .into_iter()
-            .map(|(name, tensor)| (names::in_usual_place(&name), tensor));
+    if let Some(rename) = names::renaming(json["model_type"].as_str().unwrap_or_default()) {
+        let renamed = std::mem::take(&mut stored).into_iter().map(|(name, tensor)| (rename(&name), tensor));
         add_tensors(&mut stored, renamed)?;
+    }
+    if is_inkling {
+        let ends = stored.iter_mut().filter(|(name, _)| name.ends_with("embed.weight"));
+        ends.filter_map(|(_, tensor)| tensor.shape.first_mut())
+            .for_each(|rows| *rows = vocabulary.min(*rows));
     }
     // A fine-tune may have trained a head of its own and kept the setting. transformers then uses that head.
     let tied_head = may_tie

@@ -216,6 +216,9 @@ impl Tensors {
             return Ok(Encoding::SplitMxfp4);
         }
         let kind = self.stored.get(name).ok_or_else(|| lacks(name))?.kind.clone();
+        if kind == "F8_E4M3" && shape.len() == 3 {
+            return self.take_mxfp8(name, tensor, extents);
+        }
         if let ("F8_E4M3", Some(tile), [_, _]) = (kind.as_str(), self.quantisation.fp8_tile, &shape[..]) {
             let tiles = encoding::tiles(tensor, tile);
             extents.push(self.extent(name, &kind, &shape, weights)?);
@@ -276,6 +279,23 @@ impl Tensors {
             bytes.ok_or_else(|| format!("`{name}` is stored as {kind}, which cannot hold {shape:?}"))?;
         extents.push(self.extent(name, &kind, &shape, bytes)?);
         Ok(encoding)
+    }
+
+    /// A stack of 8-bit floats, with a power of two for each 32 inputs, as Inkling 2 has its experts.
+    fn take_mxfp8(
+        &mut self,
+        name: &str,
+        stack: &Tensor,
+        extents: &mut Vec<Extent>,
+    ) -> Result<Encoding, String> {
+        let (scales_name, count, weights) = (format!("{name}_scale"), stack.shape[0], stack.weights());
+        let kind =
+            if self.stored.get(&scales_name).is_some_and(|it| it.kind == POWERS) { POWERS } else { "U8" };
+        let groups = [count, stack.shape[1], stack.inputs() / MXFP4_GROUP];
+        let codes = self.extent(name, "F8_E4M3", &stack.shape, weights)?;
+        let scales = self.extent(&scales_name, kind, &groups, weights / MXFP4_GROUP)?;
+        extents.extend((0..count).flat_map(|index| [&codes, &scales].map(|all| all.share(index, count))));
+        Ok(Encoding::Fp8 { tile: [1, MXFP4_GROUP as u16], scales: Format::MXFP4 })
     }
 
     /// A matrix of `compressed-tensors`, whose scales are each for a `group` of inputs.

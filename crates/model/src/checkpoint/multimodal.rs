@@ -12,10 +12,11 @@ struct Wrapper {
 }
 
 /// Those whose code gives a text to the text model unchanged. Others add to it, or attend to it in both directions.
-const WRAPPERS: [Wrapper; 13] = [
+const WRAPPERS: [Wrapper; 14] = [
     Wrapper { model_type: "kimi_k25", text_type: "deepseek_v3" },
     Wrapper { model_type: "gemma3", text_type: "gemma3_text" },
     Wrapper { model_type: "gemma4", text_type: "gemma4_text" },
+    Wrapper { model_type: "inkling2", text_type: "inkling2_text" },
     Wrapper { model_type: "minimax_m3_vl", text_type: "minimax_m3" },
     Wrapper { model_type: "mistral3", text_type: "mistral" },
     Wrapper { model_type: "muse_glimmer", text_type: "muse_glimmer_text" },

@@ -118,7 +118,7 @@ const QWEN_4: &[(&str, &[&str])] = &[
     ("per_layer_token_embd", &["ple.ple_embedding.ngram_embedding.shard_{shard}", "ple.ple_embedding.ngram_embedding"]),
 ];
 
-/// The same for the names that DeepSeek gives V4's tensors, once they are [in the usual place](in_usual_place).
+/// The same for the names that DeepSeek gives V4's tensors, once they are [in the usual place](renaming).
 #[rustfmt::skip]
 const DEEPSEEK_V4: &[(&str, &[&str])] = &[
     ("token_embd", &["model.embed"]),
@@ -163,8 +163,63 @@ const DEEPSEEK_V4: &[(&str, &[&str])] = &[
     ("ffn_down_shexp", &["ffn.shared_experts.w2"]),
 ];
 
-/// One of DeepSeek V4's tensors, with the beginning and the ending for scales that other folders have.
-pub fn in_usual_place(name: &str) -> String {
+/// Likewise for Inkling 2.
+#[rustfmt::skip]
+const INKLING_2: &[(&str, &[&str])] = &[
+    ("token_embd_norm", &["model.embed_norm"]),
+    ("output", &["model.unembed"]),
+    ("depth_attn.weight", &["attn_queries"]),
+    ("depth_ffn.weight", &["mlp_queries"]),
+    ("output_depth.weight", &["model.attn_res.output_query"]),
+    ("attn_q_input_norm", &["q_input_norm"]),
+    ("attn_k_input_norm", &["k_input_norm"]),
+    ("attn_v_input_norm", &["v_input_norm"]),
+    ("ffn_norm", &["mlp_norm"]),
+    ("attn_q", &["attn.wq_du"]),
+    ("attn_k", &["attn.wk_dv"]),
+    ("attn_v", &["attn.wv_dv"]),
+    ("attn_rel", &["attn.wr_du"]),
+    ("attn_output", &["attn.wo_ud"]),
+    ("attn_gate", &["attn.gate_attn"]),
+    ("attn_sink_proj", &["attn.attn_sink_proj"]),
+    ("attn_q_scale.weight", &["attn.q_l2_clip.scale"]),
+    ("attn_rel_scale.weight", &["attn.rel_l2_clip.scale"]),
+    ("attn_rel_profiles.weight", &["attn.rel_logits_proj.proj"]),
+    ("attn_k_conv", &["attn.k_sconv"]),
+    ("attn_v_conv", &["attn.v_sconv"]),
+    ("attn_k_conv_base.weight", &["attn.k_sconv.static_w"]),
+    ("attn_v_conv_base.weight", &["attn.v_sconv.static_w"]),
+    ("attn_k_conv_proj.weight", &["attn.k_sconv.weight_proj"]),
+    ("attn_v_conv_proj.weight", &["attn.v_sconv.weight_proj"]),
+    ("attn_conv", &["attn_sconv"]),
+    ("ffn_conv", &["mlp_sconv"]),
+    ("exp_probs_b.bias", &["mlp.gate.bias"]),
+    ("ffn_gate_up_exps.weight", &["mlp.experts.w13_weight"]),
+    ("ffn_down_exps.weight", &["mlp.experts.w2_weight"]),
+];
+
+/// What puts a family's tensors where other folders have theirs, if it needs that.
+pub fn renaming(model_type: &str) -> Option<fn(&str) -> String> {
+    match model_type {
+        "deepseek_v4" => Some(from_deepseek_v4),
+        "inkling2_text" => Some(from_inkling_2),
+        _ => None,
+    }
+}
+
+/// Its queries over depth are listed beside the blocks, and those of attention from the second block on.
+fn from_inkling_2(name: &str) -> String {
+    let name = name.replacen("model.llm.", "model.", 1);
+    let in_block = || {
+        let (list, index) = name.strip_prefix("model.attn_res.")?.split_once('.')?;
+        let block = usize::from(index.parse::<u16>().ok()?) + usize::from(list == "attn_queries");
+        Some(block_prefix(Dialect::HuggingFace, block) + list)
+    };
+    in_block().unwrap_or(name)
+}
+
+/// With the beginning, and the ending for scales, that other folders have.
+fn from_deepseek_v4(name: &str) -> String {
     let name = name
         .strip_suffix(".scale")
         .map_or_else(|| name.to_owned(), |stem| format!("{stem}.weight_scale_inv"));
@@ -198,9 +253,11 @@ pub const FUSED: [(&str, &[&str]); 7] = [
 pub fn stored_names(dialect: Dialect, block: Option<usize>, name: &str) -> Vec<String> {
     // Files have these beside the blocks, and we in the block that uses them.
     let is_beside =
-        name.starts_with("output_hc_") || dialect == Dialect::Gguf && name.starts_with(Tensor::LOOKED_UP);
+        ["output_hc_", "output_depth", "token_embd_norm"].iter().any(|start| name.starts_with(start))
+            || dialect == Dialect::Gguf && name.starts_with(Tensor::LOOKED_UP);
     let prefix = block.filter(|_| !is_beside).map(|block| block_prefix(dialect, block)).unwrap_or_default();
-    let tables: &[_] = if dialect == Dialect::Gguf { &[GGUF] } else { &[HUGGING_FACE, QWEN_4, DEEPSEEK_V4] };
+    let tables: &[_] =
+        if dialect == Dialect::Gguf { &[GGUF] } else { &[HUGGING_FACE, QWEN_4, DEEPSEEK_V4, INKLING_2] };
     let mut names = Vec::new();
     for (ours, theirs) in tables.iter().copied().flatten() {
         if let Some(ending @ ("" | ".weight" | ".bias")) = name.strip_prefix(ours) {

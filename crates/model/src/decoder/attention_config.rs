@@ -4,8 +4,8 @@ use super::geometry::Geometry;
 use super::indexer::keys_only;
 use super::summary_indexer::Queries;
 use super::{
-    CompressedConfig, GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, SummaryConfig,
-    Tensor, Variation,
+    CompressedConfig, GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, RelativeConfig, Rope,
+    SummaryConfig, Tensor, Variation,
 };
 use crate::{CacheCost, PAGE_POSITIONS};
 use relay_kernels::{KvShape, Precision};
@@ -43,6 +43,7 @@ pub enum Projection {
     /// As `Recurrent`, and its output's gates pass a sigmoid and not a SiLU.
     SigmoidRecurrent(RecurrentConfig),
     Compressed(CompressedConfig),
+    Relative(RelativeConfig),
 }
 
 impl Projection {
@@ -64,6 +65,7 @@ impl AttentionConfig {
             }
             Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => recurrent.key_width,
             Projection::Compressed(compressed) => compressed.head_width,
+            Projection::Relative(relative) => relative.head_width,
             Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 latent.plain_width.saturating_add(latent.rotary_width)
             }
@@ -92,6 +94,7 @@ impl AttentionConfig {
             Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
                 return recurrent.check(self.heads);
             }
+            Projection::Relative(relative) => relative.check(self.heads).map(|()| 0)?,
             Projection::Compressed(_) if self.window.is_none() => {
                 return Err("its attention lacks a window".into());
             }
@@ -133,6 +136,7 @@ impl AttentionConfig {
             Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
                 return recurrent.tensors(self.heads, width);
             }
+            Projection::Relative(relative) => relative.tensors(self, width),
             Projection::Compressed(compressed) => compressed.tensors(self.heads, width),
             Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 latent.tensors(self.heads, width)
@@ -157,25 +161,25 @@ impl AttentionConfig {
     pub fn cache_cost(&self, width: usize, precision: Precision) -> CacheCost {
         match self.projection.recurrent() {
             Some(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
-            None => CacheCost::Position(self.cache_bytes(precision)[0] as u64),
+            None => CacheCost::Position(self.cache_bytes(width, precision)[0] as u64),
         }
     }
 
-    /// What a session's summaries take whatever its length, in positions of this block's cache. So does the rest of its last page.
-    pub fn upkeep(&self, precision: Precision) -> u32 {
-        if self.summaries(precision).is_empty() {
-            return 0;
-        }
-        let [each, once] = self.cache_bytes(precision);
+    /// What a session's summaries and trails take whatever its length, in positions of this block's cache. So does the rest of its last page.
+    pub fn upkeep(&self, width: usize, precision: Precision) -> u32 {
+        let bytes = self.projection.recurrent().is_none().then(|| self.cache_bytes(width, precision));
+        let Some([each, once]) = bytes.filter(|&[_, once]| once > 0) else { return 0 };
         u32::try_from(once.div_ceil(each)).unwrap_or(u32::MAX).saturating_add(PAGE_POSITIONS)
     }
 
     /// For each position, and once.
-    fn cache_bytes(&self, precision: Precision) -> [usize; 2] {
+    fn cache_bytes(&self, width: usize, precision: Precision) -> [usize; 2] {
         let of_heads = [self.kv_shapes(precision).map(KvShape::position_bytes).sum(), 0];
         let of_summaries =
             self.summaries(precision).into_iter().map(|(config, shape)| config.cache_bytes(shape));
-        of_summaries.fold(of_heads, |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
+        let of_trails =
+            if let Projection::Relative(it) = self.projection { it.trail_bytes(width) } else { [0; 2] };
+        of_summaries.chain([of_trails]).fold(of_heads, |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
     }
 
     /// Those that it attends to, and then those of its indexer, as far as it has either.
@@ -211,6 +215,7 @@ impl AttentionConfig {
             Projection::Recurrent(recurrent) | Projection::SigmoidRecurrent(recurrent) => {
                 self.heads * recurrent.value_width
             }
+            Projection::Relative(relative) => self.heads * relative.head_width,
             Projection::Compressed(compressed) => compressed.output_groups * compressed.output_rank,
             Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 self.heads * latent.value_width
@@ -226,6 +231,7 @@ impl AttentionConfig {
             Projection::Recurrent(_) | Projection::SigmoidRecurrent(_) => {
                 unreachable!("a recurrent part is no attention")
             }
+            Projection::Relative(relative) => relative.geometry(self.heads),
             Projection::Compressed(compressed) => compressed.geometry(self.heads),
             Projection::Latent(latent) | Projection::Sparse(latent, _) | Projection::Following(latent, _) => {
                 latent.geometry(self.heads)

@@ -1,6 +1,6 @@
 //! What passes from one block to the next, beside one residual stream.
 
-use super::{Config, Projection};
+use super::{Config, Projection, Updates, check_sizes};
 use crate::RowShape;
 
 /// A block's input: its floats, then the token's id if this block or a later one reads that, and then an earlier block's picks.
@@ -23,9 +23,9 @@ impl Config {
         let routes_by_token = self.layers.iter().rposition(|layer| layer.routes_by_token());
         let last_reader = routes_by_token.max(self.ngrams().map(|ngrams| ngrams.block.into()));
         (0..=self.layers.len()).map(move |index| {
-            let streams = self.streams().filter(|_| (1..self.layers.len()).contains(&index));
+            let streams = self.streams().map(|streams| streams.count).or(self.sums_before(index));
             Boundary {
-                floats: streams.map_or(1, |streams| streams.count) * self.width,
+                floats: streams.filter(|_| (1..self.layers.len()).contains(&index)).unwrap_or(1) * self.width,
                 has_token: last_reader >= Some(index),
                 picks: match self.layers.get(index).map(|layer| layer.attention.projection) {
                     Some(Projection::Following(_, picks)) => picks,
@@ -33,6 +33,25 @@ impl Config {
                 },
             }
         })
+    }
+
+    /// How many sums a row has before that block, in a model that [attends over depth](super::depth).
+    pub(super) fn sums_before(&self, index: usize) -> Option<usize> {
+        if let Updates::Depth { group } = self.style.updates { Some(1 + index.div_ceil(group)) } else { None }
+    }
+
+    /// Such a model has relative attention throughout, and no other has any.
+    pub(super) fn check_depth(&self) -> Result<(), String> {
+        if let Updates::Depth { group } = self.style.updates {
+            check_sizes(&[("number of blocks in a group", group, 1)])?;
+        }
+        let sums = self.sums_before(self.layers.len());
+        let is_relative =
+            |layer: &super::LayerConfig| matches!(layer.attention.projection, Projection::Relative(_));
+        if self.layers.iter().any(|layer| is_relative(layer) != sums.is_some()) {
+            return Err("its attention does not fit its rows".into());
+        }
+        check_sizes(&[("width of all sums", sums.unwrap_or(1) * self.width, 32)])
     }
 
     /// The input and the output of one block.

@@ -159,7 +159,7 @@ impl Ngrams {
         for (((row, (gates, value)), &token), &lane) in
             rows.chunks_exact_mut(all).zip(own).zip(tokens).zip(row_lanes)
         {
-            let trail = lanes[lane].cache.ngrams();
+            let trail = lanes[lane].cache.trail(0);
             trail.push([&[token as f32], gates, value].concat().into());
             add(row, &self.update(kernels, trail));
             trail.forget(self.config.reach(), Cuts::Recurrent);
@@ -175,7 +175,7 @@ impl Ngrams {
                 .rev()
                 .take_while(|&other| row_lanes[other] == lane)
                 .map(|other| tokens[other] as u32);
-            let trail = &*lanes[lane].cache.ngrams();
+            let trail = &*lanes[lane].cache.trail(0);
             let before = (0..trail.positions()).rev().map(|position| trail.row(position)[0] as u32);
             rows.extend(self.config.table_rows(token as u32, in_pass.chain(before)));
         }

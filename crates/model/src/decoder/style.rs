@@ -30,6 +30,7 @@ pub enum Ends {
     NormedAndCapped(LogitCap),
     /// The head has no norm.
     Unnormed,
+    Capped(LogitCap),
 }
 
 /// Each logit becomes `limit * tanh(gain * logit / limit)`.
@@ -52,6 +53,8 @@ pub enum Updates {
     NormedWith(f32),
     /// There are several streams.
     Streams(Box<StreamsConfig>),
+    /// Each `group` of so many blocks has a sum of its own, and each part attends to all sums so far.
+    Depth { group: usize },
 }
 
 /// Which norms' weights are stored less 1.

@@ -21,6 +21,12 @@ pub fn of(model_type: &str) -> Value {
             "rms_norm_eps": 1e-6, "sliding_window": 128, "index_topk": 512, "routed_scaling_factor": 1.5, "swiglu_limit": 10,
             "compress_rope_theta": 160_000, "hc_mult": 4, "hc_sinkhorn_iters": 20, "hc_eps": 1e-6,
         }),
+        "inkling2_text" => json!({
+            "rms_norm_eps": 1e-6, "max_position_embeddings": 1_048_576, "sliding_window_size": 1024, "rel_extent": 1024, "d_rel": 16,
+            "conv_kernel_size": 4, "qk_l2_clip_threshold": 22.627_416_997_969_522, "rel_l2_clip_threshold": 8, "route_scale": 8,
+            "log_scaling_n_floor": 128_000, "log_scaling_alpha": 0.1, "n_layers_per_attn_res_block": 6, "mlp_gate_softcap": 4,
+            "mlp_up_softcap": 25, "final_logit_softcapping": 30, "moe_intermediate_size": 2304, "unpadded_vocab_size": 200_058,
+        }),
         "minimax_m2" => json!({"rms_norm_eps": 1e-6, "rope.rope_theta": 5e6}),
         "minimax_m3" | "minimax_m3_vl_text" => json!({
             "rms_norm_eps": 1e-6, "rope.rope_theta": 5e6, "rope.partial_rotary_factor": 1, "routed_scaling_factor": 2,

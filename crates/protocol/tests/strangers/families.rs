@@ -110,7 +110,8 @@ fn begin(swarm: &mut Swarm, model: &Arc<Model>, prompt_tokens: u32, verify: Veri
 
 #[test]
 fn a_session_with_drafts_outlives_the_loss_of_a_hop_and_is_followed_up() {
-    let with_longer_rows = ["qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2"];
+    let with_longer_rows =
+        ["qwen4", "qwen4-moe", "deepseek-v4", "deepseek-v4-fp4", "glm-5.2", "inkling2", "inkling2-mxfp8"];
     for name in ["gemma4", "gemma4-moe", "muse-glimmer", "minimax-m3", "minimax-m3-text", "qwen3.5"]
         .iter()
         .chain(&with_longer_rows)

@@ -1,10 +1,10 @@
-//! Reads an answer in [`harmony`](crate::chat::harmony) or in [`atem`], which are both a series of messages.
+//! Reads an answer in [`harmony`](crate::chat::harmony), in [`atem`] or as [`inkling`] writes it. Each is a series of messages.
 
 use super::calls::CallReader;
 use super::json::JsonScanner;
 use super::{Parts, Unread};
 use crate::chat::harmony::{CHANNEL, CONTROLS, END, MESSAGE, RECIPIENT};
-use crate::chat::{AnswerFormat, CallPiece, Start, ThoughtFormat, atem};
+use crate::chat::{AnswerFormat, CallPiece, Start, ThoughtFormat, atem, inkling};
 
 #[derive(Clone, Debug)]
 pub struct HarmonyReader {
@@ -23,7 +23,7 @@ enum State {
     /// An answer whose strings may spell out anything.
     Json,
     Arguments(JsonScanner),
-    /// One of ATEM's, which another may follow.
+    /// One of ATEM's or Inkling's, which another may follow.
     Call(Box<CallReader>),
     /// Nothing follows one of harmony's.
     Ended,
@@ -57,15 +57,24 @@ impl HarmonyReader {
 
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
-        let is_atem = format.thoughts == ThoughtFormat::Atem;
-        let (end, controls) = if is_atem { (atem::END, &atem::CONTROLS[..]) } else { (END, &CONTROLS[..]) };
+        let (end, controls, recipient): (_, &[_], &[_]) = match format.thoughts {
+            ThoughtFormat::Atem => (atem::END, &atem::CONTROLS, &[atem::RECIPIENT]),
+            ThoughtFormat::Inkling => (inkling::END, &inkling::CONTROLS, &[]),
+            _ => (END, &CONTROLS, &[atem::RECIPIENT]),
+        };
         self.state = match &mut self.state {
             State::BetweenMessages if unread.skip(&[end]).is_some() => State::BetweenMessages,
-            State::BetweenMessages if unread.is_at(&[controls, &[atem::RECIPIENT]].concat())? => {
-                State::Header
-            }
+            State::BetweenMessages if unread.is_at(&[controls, recipient].concat())? => State::Header,
             // With no grammar, nothing makes a model write a header.
             State::BetweenMessages => State::of_answer(format),
+            State::Header if format.thoughts == ThoughtFormat::Inkling => {
+                let kinds = [inkling::THINKING, inkling::TEXT, inkling::CALL];
+                unread.take_whole(&kinds)?;
+                match kinds[unread.skip(&kinds)?] {
+                    inkling::CALL if format.may_call => State::Call(Box::default()),
+                    kind => self.open_words(kind != inkling::TEXT, format, parts),
+                }
+            }
             State::Header => {
                 let header = unread.take_whole(&[MESSAGE])?;
                 unread.skip(&[MESSAGE]);
@@ -116,7 +125,11 @@ impl HarmonyReader {
         }
         let channel = header.split_once(CHANNEL).map_or("", |(_, channel)| channel);
         // A message to a tool that nobody offered is not meant for the user either.
-        let (state, has_earlier, words) = match channel.starts_with("analysis") || recipient.is_some() {
+        self.open_words(channel.starts_with("analysis") || recipient.is_some(), format, parts)
+    }
+
+    fn open_words(&mut self, are_thoughts: bool, format: &AnswerFormat, parts: &mut Parts) -> State {
+        let (state, has_earlier, words) = match are_thoughts {
             true => (State::Thoughts, &mut self.has_thoughts, &mut parts.thoughts),
             false => (State::of_answer(format), &mut self.has_text, &mut parts.text),
         };

@@ -16,7 +16,7 @@ mod quoted;
 mod unbound;
 mod unread;
 
-use super::{AnswerFormat, ThoughtFormat};
+use super::AnswerFormat;
 use crate::grammar::number_start;
 use crate::{Amendment, Model, Utf8Stream};
 use harmony::HarmonyReader;
@@ -52,7 +52,7 @@ impl AnswerReader {
     /// For an answer that has not begun.
     pub fn new(format: AnswerFormat) -> AnswerReader {
         let markup = match format.thoughts {
-            ThoughtFormat::Harmony | ThoughtFormat::Atem => Markup::Harmony(HarmonyReader::new(&format)),
+            thoughts if thoughts.has_messages() => Markup::Harmony(HarmonyReader::new(&format)),
             _ => Markup::Inline(InlineReader::new(&format)),
         };
         AnswerReader {

@@ -1,6 +1,7 @@
-//! Gemma 4, MiniMax-M3 and Muse Glimmer, none of which writes a call as earlier families do.
+//! Gemma 4, MiniMax-M3, Muse Glimmer and Inkling 2, none of which writes a call as earlier families do.
 
 use super::*;
+use crate::chat::inkling;
 
 fn family(template: &str, own: &[&'static str]) -> Family {
     let spare = ["<|a|>", "<|b|>", "<|c|>", "<|d|>", "<|e|>", "<|f|>", "<|g|>", "<|h|>", "<|i|>"];
@@ -34,6 +35,18 @@ fn muse() -> Family {
     let template = include_str!("../../../tests/fixtures/templates/muse_glimmer.jinja");
     family(template, &["<|start|>", "<|message|>", "<|eom|>"])
 }
+
+fn inkling() -> Family {
+    family(include_str!("../../../tests/fixtures/templates/inkling2.jinja"), &inkling::CONTROLS)
+}
+
+fn in_inkling(name: &str, arguments: &str) -> String {
+    let header = format!("<|message_model|>{name}<|content_invoke_tool_json|>");
+    format!("{header}{{\"name\":\"{name}\",\"args\":{arguments}}}<|end_message|>")
+}
+
+const INKLING_THINKS: &str = "<|message_model|><|content_thinking|>Hm.<|end_message|>";
+const INKLING_SAYS: &str = "<|message_model|><|content_text|>";
 
 fn in_gemma(name: &str, arguments: &str) -> String {
     format!("<|tool_call>call:{name}{}<tool_call|>", arguments.replace('~', "<|\"|>"))
@@ -107,6 +120,14 @@ fn each_thinks_speaks_and_calls_twice() {
             ]
             .join(NEXT),
         ),
+        (
+            inkling(),
+            format!(
+                "{INKLING_THINKS}{INKLING_SAYS}Wait.<|end_message|>{}{}",
+                in_inkling("f", r#"{"city":"Oslo"}"#),
+                in_inkling("g", "{}")
+            ),
+        ),
     ];
     for (family, answer) in answers {
         let request = with_city();
@@ -127,6 +148,7 @@ fn each_thinks_before_words_and_before_json() {
         (gemma(), "<|channel>thought\nHm.<channel|>".to_owned(), ""),
         (minimax(), "<mm:think>Hm.</mm:think>".into(), "</mm:think>"),
         (muse(), format!(" to=self<|message|>Hm.{NEXT} to=user<|message|>"), " to=user<|message|>"),
+        (inkling(), [INKLING_THINKS, INKLING_SAYS].concat(), INKLING_SAYS),
     ] {
         for request in [json!({}), with_city(), with_schema()] {
             assert_eq!(family.read(&request, &format!("{thoughts}[1]")), said("Hm.", "[1]"));
@@ -233,6 +255,36 @@ fn a_wish_about_thoughts_reaches_each_template_by_its_own_name() {
     let thinks = |variables| gemma().prompt(&wishing(variables)).starts_with("<|think|>");
     let overruled = json!({"reasoning_effort": "high", "enable_thinking": false});
     assert_eq!([json!({}), json!({"reasoning_effort": "high"}), overruled].map(thinks), [false, true, false]);
+}
+
+#[test]
+fn inkling_ends_even_its_last_message_and_is_told_an_effort() {
+    let inkling = inkling();
+    for request in [json!({}), with_city()] {
+        let answer = format!("{INKLING_THINKS}{INKLING_SAYS}Yes.<|end_message|>");
+        assert_eq!(inkling.read(&request, &answer), said("Hm.", "Yes."));
+    }
+    let crossed = in_inkling("g", "{}").replacen('g', "f", 2).replace("messafe", "message");
+    assert_eq!(inkling.read(&with_city(), &crossed), None, "the header names another tool than the call");
+    let call = in_inkling("f", r#"{"city":"Oslo"}"#);
+    let turn = format!("{INKLING_THINKS}{INKLING_SAYS}Wait.<|end_message|>{call}");
+    assert!(inkling.prompt(&after_a_result()).contains(&turn));
+    let told = |variables| inkling.prompt(&json!({"chat_template_kwargs": variables}));
+    assert!(told(json!({"enable_thinking": false})).contains("Effort: none."));
+    assert!(told(json!({"enable_thinking": true})).contains("Effort: high."));
+}
+
+#[test]
+fn inkling_s_spent_thoughts_are_ended_and_cannot_begin_again() {
+    let model = &inkling().model;
+    let (_, format) = inkling().compile(&with_city()).unwrap();
+    let mut budget = crate::ThoughtBudget::new(model, &format, 3).unwrap().unwrap();
+    model.encode_bare(inkling::THOUGHTS).into_iter().chain([72]).for_each(|token| budget.push(model, token));
+    assert_eq!(Vec::from_iter(budget.due()), model.encode_bare(inkling::END));
+    let mut allowed = vec![true; model.info().vocabulary as usize];
+    budget.forbid_more(model, &mut allowed);
+    let kinds = [inkling::THINKING, inkling::TEXT, inkling::CALL];
+    assert_eq!(kinds.map(|kind| allowed[model.encode_bare(kind)[0] as usize]), [false, true, true]);
 }
 
 #[test]
