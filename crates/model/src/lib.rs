@@ -39,6 +39,7 @@ mod finite;
 pub mod gumbel;
 mod hashed;
 pub mod http;
+mod hub_name;
 mod info;
 mod intervention;
 mod known_answer;
