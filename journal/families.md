@@ -167,6 +167,17 @@ The GGUF files are again our own, and llama.cpp has run none of them. Like trans
 
 Tested only at these sizes: no table of gigabytes has been read, and none of the three has been timed.
 
+## Inkling 2
+
+It shares only its experts with the others. Its logits were within ERROR of transformers', also as it is published, in MXFP8.
+
+- **Its rows carry sums.** Each part reads a weighted mean of the embedding and of each group of blocks' updates. A group that begins gets a sum of zeros, so every block does the same.
+- **Biases are added in the attention kernel,** on only those pages that their 1,024 distances reach. They cannot be folded into queries and keys, since a key's share would depend on the row.
+- **Four convolutions keep trails in 32 bits.** They add 2,112 bytes a position to the 4,096 of keys and values. Sixteen bits would halve that, and were not tried.
+- **Its turns are messages, as Muse Glimmer's are,** and share that grammar and reader. A header ends with the kind of its content, and the last message is ended too.
+
+Inkling 2 Mini runs its middle blocks three times. A ring could do that only if one peer held all twelve, or if a route could visit a block again. Its GGUF layout was not established.
+
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.

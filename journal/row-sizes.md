@@ -11,7 +11,7 @@ A row was `width` floats at every boundary but the first, where it was a token i
 | Qwen4, DeepSeek V4 | four residual streams |
 | Qwen4's second block, DeepSeek V4's first three | also the token id |
 | GLM-5.2 and 5.3 | an indexer's 2,048 picks, before each block that has no indexer of its own |
-| Inkling 2, which is not built | a list of earlier blocks' outputs, which grows with depth |
+| Inkling 2 | the sum of each six blocks so far, so two to nine widths |
 
 ## Choices
 
@@ -34,6 +34,7 @@ A row was `width` floats at every boundary but the first, where it was a token i
 | budgets and `relay plan`, probes of paths, placement, reserves and saved inputs | the largest |
 
 The largest is right for all but a few of Qwen4's and DeepSeek V4's boundaries. GLM-5.2's picks make three boundaries in four half as large again, and no span or hop yet seeks out the fourth.
+Inkling 2's boundaries are on average three fifths of its largest, so its early blocks' holders are charged too much.
 
 ## Tests
 

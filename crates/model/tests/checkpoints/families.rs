@@ -43,7 +43,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 62);
+    assert_eq!(cases.len(), 64);
     cases
 }
 
@@ -208,6 +208,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         "qwen4-moe/folder",
         "deepseek-v4-fp4/folder",
         "glm-5.2/folder",
+        "inkling2-mxfp8/folder",
     ];
     let accepted: usize = thread::scope(|scope| {
         let counts =

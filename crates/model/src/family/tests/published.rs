@@ -162,6 +162,30 @@ fn qwen3_8_flash_next() {
 }
 
 #[test]
+fn inkling_2_small() {
+    let own = json!({
+        "model_type": "inkling2_text", "num_hidden_layers": 48, "hidden_size": 4608, "model_max_length": 1_048_576,
+        "num_attention_heads": 48, "num_key_value_heads": 8, "head_dim": 128, "sconv_kernel_size": 4,
+        "swa_num_attention_heads": 48, "swa_num_key_value_heads": 8, "swa_head_dim": 128, "sliding_window_size": 1024,
+        "local_layer_ids": Vec::from_iter((0..48).filter(|block| block % 6 != 5)), "n_layers_per_attn_res_block": 6,
+        "n_routed_experts": 384, "num_experts_per_tok": 8, "n_shared_experts": 0, "intermediate_size": 2304, "use_gate_bias": true,
+        "q_bias": false, "o_bias": false, "use_value_norm_no_gamma": true, "attn_res_normalize_values": true,
+    });
+    let config = published(std::slice::from_ref(&own)).unwrap();
+    assert_eq!(billions(&config), 591);
+    let widths = Vec::from_iter(lengths(&config).into_iter().map(|length| length / 4608));
+    assert_eq!((&widths[..8], &widths[47..]), (&[1, 2, 2, 2, 2, 2, 2, 3][..], &[9, 1][..]));
+    let attention = config.layers[0].attention;
+    assert_eq!(attention.cache_cost(4608, Precision::Half), crate::CacheCost::Position(4096 + 2112));
+    assert_eq!(published(&[own.clone(), json!({"local_layer_ids": "absent"})]), Ok(config));
+    for (key, value) in
+        [("q_bias", json!(true)), ("n_shared_experts", json!(1)), ("layer_types", json!(["hybrid"]))]
+    {
+        assert_names(published(&[own.clone(), json!({key: value})]), key);
+    }
+}
+
+#[test]
 fn qwen3_5_397b() {
     let types = Vec::from_iter(
         (1..=60).map(|block| if block % 4 == 0 { "full_attention" } else { "linear_attention" }),
