@@ -4,11 +4,14 @@
 //! appears there is their noise.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::limits::ADVERT_HEARTBEAT;
 use crate::{Advert, Time};
+
+/// For this long after a change, coordinates may still be finding their places.
+const SETTLING: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Rest {
@@ -25,8 +28,7 @@ impl Rest {
         self.since = layout.map(|layout| self.since.filter(|it| it.0 == layout).unwrap_or((layout, now)));
     }
 
-    /// Whether every peer has renewed its advert, and so its coordinates, in that time.
     pub fn has_lasted(&self, now: Time) -> bool {
-        self.since.is_some_and(|(_, since)| now - since >= ADVERT_HEARTBEAT)
+        self.since.is_some_and(|(_, since)| now - since >= SETTLING)
     }
 }

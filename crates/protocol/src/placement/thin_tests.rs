@@ -116,6 +116,7 @@ fn move_of(own: Span, others: &[(u16, u16)]) -> Option<Span> {
         is_stale: false,
         disk: Disk::default(),
         has_run_before: false,
+        has_rested: false,
     };
     situation.better_span(&mut Rng::seed_from_u64(1)).filter(|&target| situation.is_still_better(target))
 }
