@@ -90,10 +90,25 @@ relay lab run scenarios/liars.toml --simulate --set seed=7 --strategy witnesses=
 | the first form of witnesses | 51 | 84 s | | |
 | the ledger and the disputes above, with every verdict taking tokens back | 1 | 4.3 s | 15 s | 302 ms |
 | taking none back for a witness's lie | 1 | 2.8 s | 19 s | 289 ms |
-LIARS
+| striking out receipts by replica | 0 | 2.0 s | 3.0 s | 287 ms |
+
 The planner of witnesses changed between these runs too, so no row is the gain of one change alone. Seed 7 was used for finding the bugs, and no other seed has been run.
 
-FUZZ
+The fuzzer has a *deceiver* in half of its seeds with liars: one peer that overhears everything, gives each reader other rows, picks wrong tokens, and forges or withholds receipts.
+The other half have the spells and single lies that two pipelines meet.
+
+| `relay lab fuzz --strategy witnesses=true --liars` | seeds | a wrong token | other failures |
+| --- | --- | --- | --- |
+| the last build | 10000..11200 | 0 | 9 |
+| the same with `--where-possible --cache-ends --drafts` | 0..200 | 0 | 3 |
+| earlier builds | 0..300, 1000..2000 | 0 | 10 |
+| with `--where-possible`, `--drafts` or `--caller-chooses` | 750 | 0 | 4 |
+
+That is 3,450 runs, where 20,000 were meant. Eight of the nine are false routes. The one that was traced came of a machine with a new key, which the check now counts as another peer: they have not been run since.
+The ninth is a wait called `repairing` on a sound chain, not traced. Two pipelines were not run on these seeds. [Earlier](true-answers.md) they failed none of 500, and 2 of 1,500 with `--where-possible`, so witnesses are not yet shown to be as good.
+
+In `strangers`, 3,400 further random worlds with one liar all ended well on an earlier build, half of them with false or missing receipts and half with sole holders.
+As real processes, 19 of 21 Python tests of verifying, steering, recording and drafts passed with witnesses, on a starved machine. One counted no wrong draft, and `every_api_names_the_unverified_blocks_to_its_stock_client` failed and then did not end in 100 s. Neither was traced.
 
 ## What is open
 
@@ -105,4 +120,5 @@ FUZZ
   That cause is a guess from one trace.
 - **A machine that comes back with a new key is a new peer.** Its receipts from before and after can confirm a held token between them. That is [two peers that collude](bugs/k1c-two-peers-collude.md), with no address to tell by.
 - A witness of a request that records sends the client its recording too, which only its hashes need.
+- A convicted liar has been seen to be named again a few tokens into later sessions.
 - Ordinary sessions still settle their disputes with sides.

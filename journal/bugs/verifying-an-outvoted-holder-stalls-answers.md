@@ -3,6 +3,7 @@
 **Status:** open (waits)
 
 **How it showed.** Two holders outvoted a faulty third in the known-answer test, and one of the two left. Answers at a public swarm's default then waited for a second holder for as long as the faulty one stayed.
+On real processes the same showed with only two holders, of which one turned faulty in mid-run and was convicted by the answers that both had given before.
 
 **Cause.** Two strangers could frame an honest holder, so one that only others have outvoted still counts as a second holder. No session may use it, and none goes on without it.
 
