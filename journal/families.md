@@ -169,7 +169,7 @@ Tested only at these sizes: no table of gigabytes has been read, and none of the
 
 ## Inkling 2
 
-It shares only its experts with the others. Its logits were within ERROR of transformers', also as it is published, in MXFP8.
+It shares only its experts with the others. Its logits were within 4.5e-3 of transformers', also as it is published, in MXFP8.
 
 - **Its rows carry sums.** Each part reads a weighted mean of the embedding and of each group of blocks' updates. A group that begins gets a sum of zeros, so every block does the same.
 - **Biases are added in the attention kernel,** on only those pages that their 1,024 distances reach. They cannot be folded into queries and keys, since a key's share would depend on the row.

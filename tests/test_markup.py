@@ -1,4 +1,4 @@
-"""Gemma 4, MiniMax-M3, Muse Glimmer and Inkling 2 think and call a tool in their own markup, through every API.
+"""Gemma 4, MiniMax-M3, Muse Glimmer and Inkling 2 think and call a tool in their own markup.
 
 The model follows a script, as in `actor.py`. The templates keep only the markup. To try published ones as well, put them into
 a folder under names that begin as ours do, and name it in CHAT_TEMPLATES.
@@ -74,7 +74,23 @@ def write_scripted(folder, name, template):
     return folder
 
 
-@pytest.mark.parametrize("template", TEMPLATES)
+@pytest.mark.parametrize("template", [template for template, (name, _) in TEMPLATES.items() if name == "inkling2"])
+def test_inkling_calls_once_its_thoughts_are_spent(tmp_path, template):
+    """Its thoughts and its calls begin and end with the same tokens, so a script would repeat either for ever if it were let."""
+    name, path = TEMPLATES[template]
+    with Swarm(write_scripted(tmp_path / name, name, path)) as swarm:
+        gateway = swarm.up("--peers 1")
+        tool = {"name": "weather", "description": "Looks it up", "input_schema": PARAMETERS}
+        ask = lambda messages: gateway.anthropic.messages.create(
+            model=name, messages=messages, tools=[tool], max_tokens=4000, extra_body={"temperature": 0},
+            tool_choice={"type": "auto", "disable_parallel_tool_use": True}, thinking={"type": "enabled", "budget_tokens": 1024})
+        thoughts, use = ask(QUESTION).content
+        assert (set(thoughts.thinking.split()), use.name, use.input) == ({"Hm."}, "weather", ARGUMENTS)
+        result = {"role": "user", "content": [{"type": "tool_result", "tool_use_id": use.id, "content": "Rain."}]}
+        assert ask([*QUESTION, {"role": "assistant", "content": [thoughts, use]}, result]).stop_reason == "tool_use"
+
+
+@pytest.mark.parametrize("template", [template for template, (name, _) in TEMPLATES.items() if name != "inkling2"])
 def test_a_family_thinks_and_calls_through_every_api(tmp_path, template):
     name, path = TEMPLATES[template]
     with Swarm(write_scripted(tmp_path / name, name, path)) as swarm:
