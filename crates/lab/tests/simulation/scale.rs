@@ -5,7 +5,7 @@
 //! One notice is owed even in a healthy world. Where a token can come within 5 s, promise 4 wants to hear of any that does not.
 
 use relay_lab::check::{Promise, check};
-use relay_lab::history::{End, History, Ms, Notice, Reason, Session};
+use relay_lab::history::{End, History, Ms, Notice, Reason, Route, Session};
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 
@@ -86,11 +86,16 @@ fn sees_no_refusal_and_no_stall_but(
     }
 }
 
-/// The same, if a token in the session's region has shown that one can come so soon. That depends on whether its peers make a short chain.
-fn is_owed_in_its_region(history: &History, session: &Session, notice: &Notice) -> bool {
-    let neighbours = history.sessions.iter().filter(|it| it.region == session.region);
+/// The same, if a chain that the session has had has shown, to any session, that it can give a token so soon.
+fn is_owed_on_its_chain(history: &History, session: &Session, notice: &Notice) -> bool {
+    let was_quick = |own: &Route, other: &Session| {
+        let is_on_it =
+            |ms| other.routes.iter().rfind(|it| it.ms <= ms).is_some_and(|it| it.chain == own.chain);
+        other.tokens.windows(2).any(|pair| pair[1].ms - pair[0].ms < DUE_AFTER && is_on_it(pair[1].ms))
+    };
+    let mut routes = session.routes.iter().filter(|route| route.ms <= notice.ms);
     is_owed(history, session, notice)
-        && neighbours.flat_map(|it| it.tokens.windows(2)).any(|pair| pair[1].ms - pair[0].ms < DUE_AFTER)
+        && routes.any(|own| history.sessions.iter().any(|other| was_quick(own, other)))
 }
 
 #[test]
@@ -110,7 +115,7 @@ fn where_tokens_then_take_about_five_seconds_it_sees_only_the_notices_that_are_p
 
 #[test]
 fn nor_with_round_trips_a_hundred_times_longer_as_well() {
-    sees_no_refusal_and_no_stall_but(is_owed_in_its_region, distant_world, 100.0);
+    sees_no_refusal_and_no_stall_but(is_owed_on_its_chain, distant_world, 100.0);
 }
 
 #[test]

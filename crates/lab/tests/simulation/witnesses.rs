@@ -66,11 +66,14 @@ fn a_witness_is_cut_again_without_a_pause_once_its_hop_has_been_replaced_by_two(
     let ends = |chain: &[Hop]| Vec::from_iter(chain.iter().map(|it| it.end));
     story.run_until_delivered(400);
     assert_eq!(ends(story.witnesses()), [8]);
+    let before = story.session().routes.len();
     story.strike_server_of(0, Fault::Crash);
     story.run_until_delivered(999);
     // The route may then move on to the peer that its old witness has left.
     let (routes, witnesses) = (&story.session().routes, &story.session().witnesses);
-    assert!(routes.iter().zip(witnesses).any(|it| [it.0, it.1].map(|it| ends(&it.chain)) == [[4, 8]; 2]));
+    let cuts = routes.iter().zip(witnesses).skip(before).map(|it| [it.0, it.1].map(|it| ends(&it.chain)));
+    let since_cut_alike = cuts.skip_while(|cuts| *cuts != [[4, 8]; 2]).count();
+    assert!((1..=2).contains(&since_cut_alike), "{routes:?} {witnesses:?}");
     assert_eq!(ends(story.witnesses()), [4, 8]);
     assert!(pause_ms(&story.ends_well().tokens[450..]) < 500);
 }
