@@ -80,6 +80,7 @@ Read these first, in this order.
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
+| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: a queue for dials halves the heal; not yet in the product |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
