@@ -17,4 +17,5 @@ Only a failure that cannot pass makes a restart try the branch in place of its c
 
 **Test.** `tests/test_hub_names.py`. The real Hub was not asked.
 
-**Cost.** A folder's repository is listed too, which is one more request.
+**Cost.** A folder with one file of weights is listed too, which is one more request, and waits if the Hub limits those. On `HF_ENDPOINT`, a URL of two parts is now a repository's page.
+A mirror must list files by commit if it tells of commits, and must not answer 5xx for a missing `config.json`.

@@ -95,16 +95,24 @@ fn a_new_client_waits_for_its_own_shard_and_does_not_collect_the_others() {
     assert!(most.is_some_and(|most| most < 80), "{most:?}");
 }
 
+fn assert_small_shards_rest(seed: u64, redraw: u64) {
+    let scenario =
+        Scenario::parse(include_str!("worlds/small-shards.toml"), &[format!("seed={seed}")]).unwrap();
+    let run = RunOptions { strategy: Strategy { shard_size: 102, ..Strategy::default() }, settle_s: None };
+    let history =
+        Simulation::new(&scenario, &Options { run, redraw, ..Options::default() }).unwrap().finish();
+    let moves = history.peers.iter().filter(|it| it.ms > 60_000 && it.state == PeerState::Loading);
+    assert_eq!(moves.count(), 0, "seed {seed}: peers still move");
+}
+
 #[test]
 fn peers_in_shards_of_fifty_stop_moving() {
-    for seed in 1..=2 {
-        let scenario =
-            Scenario::parse(include_str!("worlds/small-shards.toml"), &[format!("seed={seed}")]).unwrap();
-        let run =
-            RunOptions { strategy: Strategy { shard_size: 102, ..Strategy::default() }, settle_s: None };
-        let options = Options { run, redraw: crate::known_issues::redraw(), ..Options::default() };
-        let history = Simulation::new(&scenario, &options).unwrap().finish();
-        let moves = history.peers.iter().filter(|it| it.ms > 60_000 && it.state == PeerState::Loading);
-        assert_eq!(moves.count(), 0, "seed {seed}");
-    }
+    (1..=2).for_each(|seed| assert_small_shards_rest(seed, crate::known_issues::redraw()));
+}
+
+// Known issue: journal/bugs/placement-peers-that-differ-on-their-shard-keep-moving.md
+#[test]
+#[should_panic(expected = "peers still move")]
+fn so_do_peers_that_differ_on_whether_their_shard_has_split() {
+    assert_small_shards_rest(12, 0);
 }
