@@ -36,7 +36,7 @@ The limit of three chains changed nothing, so it went.
 Only that peer knows, so its advert now says `pinned` for as long as it keeps away from a fetch. The named peer also fetched a block that its neighbour had on disk,
 so each peer now weighs its own slide over a hole too.
 
-**A gain can be noise.** With other sizes on the wire, one of 210 idle peers moved after 100 s of rest, under the cascade and the score alike. Its gain had drifted up to 2.00, the very threshold. That was 2 of 26 seeds, against none before.
+**A gain can be noise.** With other sizes on the wire, one of 210 idle peers moved after 100 s of rest, under the cascade and the score alike. Its gain had drifted up to 2.00, the very threshold. On one more of 26 seeds a gain of 2.48 came as late; with the old wire there was none.
 The first guess was the random choice among spans, but 200 of 200 draws chose to move. Only coordinates change in such a swarm, so once it has been idle and unchanged for 30 s, an idle peer needs a busy one's gain (`placement/rest.rs`).
 Both seeds now rest. A true gain of 2 to 6 that shows so late waits for the first session. A third seed showed [another fault](bugs/placement-peers-that-differ-on-their-shard-keep-moving.md).
 
