@@ -152,6 +152,7 @@ Read these first, in this order.
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR for steps |
 | [simulator-speed](simulator-speed.md) | where a simulation's time goes; a native build saves 8%, and little else does |
 | [processes](processes.md) | the lab's runs with real processes |
+| [hashed-processes](hashed-processes.md) | processes may compute the hashed model, which spares only the lab |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
