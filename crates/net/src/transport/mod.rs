@@ -17,13 +17,14 @@ mod staggered;
 pub mod stranger;
 #[cfg(test)]
 mod tests;
+pub mod turns;
 pub mod yamux;
 
 use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures::{AsyncRead, AsyncWrite, TryFutureExt};
+use futures::{AsyncRead, AsyncWrite, FutureExt, TryFutureExt};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
@@ -91,7 +92,8 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let circuits = secure(circuits, noise.clone(), None, budget.clone());
     let new_sockets = NewSockets::default();
     let sockets = new_sockets.clone();
-    let tcp = socket::sockets().map(move |socket, endpoint| {
+    let in_turn = |socket, _| turns::before_handshake().map(|()| io::Result::Ok(socket));
+    let tcp = socket::sockets().and_then(in_turn).map(move |socket, endpoint| {
         #[cfg(target_os = "linux")]
         let descriptor = socket.descriptor();
         #[cfg(not(target_os = "linux"))]
