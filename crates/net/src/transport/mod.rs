@@ -92,12 +92,12 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let circuits = secure(circuits, noise.clone(), None, budget.clone());
     let new_sockets = NewSockets::default();
     let sockets = new_sockets.clone();
-    let in_turn = |socket, _| turns::before_handshake().map(|()| io::Result::Ok(socket));
+    let in_turn = |socket, _| {
+        let descriptor = socket::descriptor(&socket);
+        turns::before_handshake(move || descriptor.has_retransmitted()).map(|()| io::Result::Ok(socket))
+    };
     let tcp = socket::sockets().and_then(in_turn).map(move |socket, endpoint| {
-        #[cfg(target_os = "linux")]
-        let descriptor = socket.descriptor();
-        #[cfg(not(target_os = "linux"))]
-        let descriptor = Descriptor::default();
+        let descriptor = socket::descriptor(&socket);
         let remote = socket_of(endpoint.get_remote_address());
         let note = move |has_shaken_hands| {
             remote.into_iter().for_each(|remote| sockets.add(remote, descriptor.clone(), has_shaken_hands));

@@ -6,9 +6,6 @@
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
-use tokio::time::Instant;
-
-use crate::settings::SILENCE;
 
 /// How much depends on a dial. A message that joins it may raise that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +22,6 @@ pub enum Urgency {
 struct Place {
     queue: Arc<Mutex<()>>,
     urgency: watch::Receiver<Urgency>,
-    began: Instant,
 }
 
 thread_local! {
@@ -38,7 +34,7 @@ tokio::task_local! {
 
 /// Gives a place in the queue to the dial that `begin` asks libp2p for. Any other dial never waits.
 pub fn with_place<T>(urgency: watch::Receiver<Urgency>, begin: impl FnOnce() -> T) -> T {
-    PLACE.sync_scope(Place { queue: QUEUE.with(Arc::clone), urgency, began: Instant::now() }, begin)
+    PLACE.sync_scope(Place { queue: QUEUE.with(Arc::clone), urgency }, begin)
 }
 
 /// Has a `dial` that is being asked for wait for its turn, and keep its place for [`before_handshake`].
@@ -51,11 +47,10 @@ pub(super) fn in_turn<F: Future>(dial: F) -> impl Future<Output = F::Output> {
     }
 }
 
-/// To be awaited by a socket that has just connected.
-pub(super) async fn before_handshake() {
+/// To be awaited by a socket that has just connected. Only the kernel knows whether it `has_hung`: a late loop makes any dial long.
+pub(super) async fn before_handshake(has_hung: impl FnOnce() -> bool) {
     if let Ok(place) = PLACE.try_with(Place::clone) {
-        let has_hung = place.began.elapsed() >= SILENCE;
-        place.wait_unless(if has_hung { Urgency::Hop } else { Urgency::Question }).await;
+        place.wait_unless(if has_hung() { Urgency::Hop } else { Urgency::Question }).await;
     }
 }
 
@@ -75,47 +70,39 @@ impl Place {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
 
     const CROWD: usize = 50;
 
-    /// How many of a crowd of searches shake hands before a later dial does. All take so long `to_connect`, and the later one's
-    /// urgency is raised to `urgency` just as it connects.
-    async fn passed_by(urgency: Urgency, to_connect: Duration) -> usize {
-        let (shaken, connected) = (Arc::new(std::sync::Mutex::new(0)), watch::Sender::new(false));
+    /// How many of a crowd of searches shake hands before a later dial does, whose urgency is raised while it waits among them.
+    async fn passed_by(urgency: Urgency, has_hung: bool) -> usize {
+        let (shaken, connected) = (Arc::new(AtomicUsize::new(0)), watch::Sender::new(false));
         let dial = |urgency: &watch::Sender<Urgency>| {
             let (shaken, mut connected) = (shaken.clone(), connected.subscribe());
             let dial = async move {
                 connected.wait_for(|&it| it).await.unwrap();
-                before_handshake().await;
-                let mut shaken = shaken.lock().unwrap();
-                *shaken += 1;
-                *shaken - 1
+                before_handshake(|| has_hung).await;
+                shaken.fetch_add(1, Ordering::Relaxed)
             };
             tokio::spawn(with_place(urgency.subscribe(), || in_turn(dial)))
         };
         let [search, own] = [Urgency::Search; 2].map(watch::Sender::new);
         let crowd = Vec::from_iter((0..CROWD).map(|_| dial(&search)));
         let later = dial(&own);
-        tokio::time::sleep(to_connect).await;
         connected.send_replace(true);
+        tokio::task::yield_now().await;
         own.send_replace(urgency);
-        assert!(
-            futures::future::join_all(crowd).await.iter().all(Result::is_ok),
-            "a search never had its turn"
-        );
+        futures::future::try_join_all(crowd).await.unwrap();
         later.await.unwrap()
     }
 
     #[tokio::test]
-    async fn at_a_heal_a_hop_shakes_hands_before_all_else_that_has_hung() {
-        assert!(passed_by(Urgency::Hop, SILENCE).await <= 1);
-    }
-
-    #[tokio::test]
-    async fn a_question_waits_only_once_it_has_hung() {
-        assert!(passed_by(Urgency::Question, Duration::ZERO).await <= 1);
+    async fn a_hop_never_waits_and_a_question_only_once_it_has_hung() {
+        assert_eq!(passed_by(Urgency::Hop, true).await, 0);
+        assert_eq!(passed_by(Urgency::Question, false).await, 0);
+        assert!(passed_by(Urgency::Question, true).await > 0);
+        assert_eq!(passed_by(Urgency::Search, false).await, CROWD);
     }
 }

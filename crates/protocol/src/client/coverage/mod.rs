@@ -151,7 +151,7 @@ impl Coverage {
         call.also_ask(sample.iter().chain(&overlooked));
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
         let (proven, control) = self.own_lateness.discount(now, view, &gaps, &adverts, &holders, in_a_hurry);
-        let verdict = proven.map(|holders| roll_call(&gaps, &holders, in_a_hurry));
+        let verdict = proven.map(|holders| view.late_verdict(now, &gaps, &adverts, &holders, in_a_hurry));
         // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
         // can only continue a hole that was elsewhere, so their holders first have a moment.
         let least = if is_lasting { LATELY_SEEN } else { latest };
@@ -207,7 +207,9 @@ impl Coverage {
                 && !is_congested
                 && !view.lag.is_deaf()
         };
-        is_hole.then(|| watch.lacking().unwrap_or(query.blocks))
+        let hole = is_hole.then(|| watch.lacking().unwrap_or(query.blocks));
+        hole.filter(|_| !query.is_told).inspect(|&blocks| view.log_hole(now, blocks));
+        hole
     }
 }
 
@@ -328,6 +330,20 @@ impl View<'_> {
         let news = entry.map(|entry| entry.issued.max(entry.changed));
         let asked = self.detector.suspicion(id).map(|it| it.confirmed).max(self.detector.last_asked(id));
         self.detector.is_suspect(id) && !self.detector.is_expecting(id) && news > asked
+    }
+
+    fn log_hole(&self, now: Time, blocks: Span) {
+        let evidence = |(advert, holder): (&Arc<Advert>, Holder)| {
+            let (id, ago) = (advert.contact.id, |at: Option<Time>| at.map(|at| now - at));
+            let (silent, answered) =
+                (ago(self.detector.silent_since(id)), ago(self.detector.last_answer(id)));
+            format!(
+                "{} {:?}, silent for {silent:?}, answered {answered:?} ago",
+                advert.contact.address.0, holder.answer
+            )
+        };
+        let holders = || Vec::from_iter(self.holders(now, &[blocks]).into_iter().map(evidence));
+        tracing::debug!(%blocks, lag = ?self.lag.mean(), holders = ?holders(), "found a hole");
     }
 
     fn usual_answer(&self) -> Duration {

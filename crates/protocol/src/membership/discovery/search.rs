@@ -89,4 +89,18 @@ mod tests {
         );
         assert_eq!(search.due(), None);
     }
+
+    #[test]
+    fn a_late_client_asks_at_once_about_its_first_hole_and_then_waits_for_the_answers() {
+        let mut search = Search { rest: Duration::from_secs(2), ..Search::default() };
+        let mut ask = |span: std::ops::Range<u16>, lack| {
+            search.want(span.into(), lack);
+            search.next_round(Time::ZERO).is_some()
+        };
+        assert_eq!(
+            [ask(4..8, Lack::Room), ask(4..8, Lack::Holder), ask(0..4, Lack::Holder)],
+            [true, true, false]
+        );
+        assert_eq!(search.due(), Some(Time::ZERO + HOLDER_SEARCH_PERIOD + search.rest));
+    }
 }
