@@ -165,8 +165,10 @@ impl Bench {
             secret: Secret([self.replicas as u8; 16]),
             parent: None,
             tap: None,
+            needs: Features::NONE,
         };
         ReplicaSpec {
+            receipts: None,
             id: ReplicaId { session: SessionId(self.replicas.into()), epoch: 1, nonce: self.replicas.into() },
             serial: 1,
             open: Some(open),
@@ -285,7 +287,7 @@ pub fn message(spec: &ReplicaSpec) -> Message {
 
 /// A subscription to all of a log.
 pub fn subscription(serial: u32, class: Class) -> Subscription {
-    Subscription { serial, from: 0, class, mbit: 1000.0 }
+    Subscription { serial, from: 0, class, mbit: 1000.0, is_witness: false }
 }
 
 /// What a replica on `reader` sends to read the one that `spec` opens, with the token that their client made for it.
@@ -302,17 +304,22 @@ pub fn subscribe(spec: &ReplicaSpec, reader: NodeId) -> Subscribe {
 }
 
 /// One link of a log's running hash, which any stranger can work out.
-pub fn chain(before: u64, prefix: u64, row: &[f32]) -> u64 {
-    let hash = blake3::keyed_hash(&bytemuck::cast([before, prefix, 0, 0]), bytemuck::cast_slice(row));
-    u64::from_ne_bytes(hash.as_bytes()[..8].try_into().unwrap())
+pub fn chain(before: RunningHash, prefix: RunningHash, row: &[f32]) -> RunningHash {
+    let hash = blake3::keyed_hash(&bytemuck::cast([before.0, prefix.0]), bytemuck::cast_slice(row));
+    RunningHash(u128::from_le_bytes(hash.as_bytes()[..16].try_into().unwrap()))
+}
+
+/// That of a log with no rows.
+pub fn first_hash(boundary: u16) -> RunningHash {
+    chain(RunningHash(MODEL.info().id.into()), RunningHash(boundary.into()), &[])
 }
 
 /// Some `positions` of a session whose tokens are all the same.
 pub fn tokens(token: u32, positions: Range<u32>) -> Rows {
-    let (mut hash, value) = (chain(MODEL.info().id, 0, &[]), token as f32);
+    let (mut hash, value) = (first_hash(0), token as f32);
     let mut prefixes = Vec::new();
     for _ in 0..positions.end {
-        hash = chain(hash, 0, &[value]);
+        hash = chain(hash, RunningHash::ZERO, &[value]);
         prefixes.push(hash);
     }
     Rows {
