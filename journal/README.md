@@ -78,6 +78,7 @@ Read these first, in this order.
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
+| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: one queue for dials, fewer of them, and a costly bootstrap of Kademlia |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers

@@ -1,0 +1,55 @@
+# A cut must not swamp the clients that wait for its heal
+
+**Decision.** A client's dials that no hop waits for pass through one queue for each event loop (`net/src/transport/turns.rs`). A late client searches less often, plans within its side of a cut, and dials nobody on
+speculation while it is swamped. It takes no sample of misses for a holder that it is connected to. A waiting session looks for the reason of its wait at most each 125 ms.
+
+## The problem
+
+On 35 machines, [most broken promises came after a cut's heal](three-times.md). Five cores show the same. 240 peers have four of them. Asia's 170 sessions, in about 140 clients and two processes, share the fifth with three busy loops.
+
+```sh
+taskset -c 0-4 scripts/cut-region.py target/release/relay journal/swamped-heals.toml --out run --cut asia=25..55 --settle-s 25 \
+  --client-cores 4 --rivals 3 -- --hashed --set seed=1
+```
+
+[Controls](late-proofs.md) had ended the false `no_holder`, and the heal still took 25 to 44 s. The clients began 600 dials a second throughout the cut, and their timers were 1.5 to 2 s late.
+A profile of the first 15 s, with the dials already thinned out:
+
+| share of the clients' CPU | % |
+| --- | --- |
+| dials and handshakes | 26 |
+| the roll call | 15 |
+| Kademlia, going through its 256 buckets | 11 |
+| plans | 11 |
+
+Kademlia's part was not lookups. Each peer that enters a small table schedules a bootstrap, and the only way to cancel that is to start one. With [small buckets](client-buckets.md), a lookup swapped in up to twenty peers, and
+each hello might add one. A client now keeps those that say hello as spares, and cancels once for each lookup.
+
+## Options
+
+All on seed 1, one run each, on a host whose other cores were overloaded. **The same build healed in 7.8 s and in 15.0 s, half an hour apart**, so only large differences mean anything, and no change's gain by itself is known.
+
+| | broken promises | last resumed after, s | timers late, p99, s |
+| --- | --- | --- | --- |
+| as it was | 3 with the seeded model, 77 | 25, 44 | 1.5, 1.7 |
+| 1: fewer looks, rarer searches, dearer dials, plans at home, no dials to report starving, and one scout in place of the hops' probes | 2, 3 | 18, 13 | 0.8, 0.7 |
+| 2: the same without scouts, with Kademlia mended, the queue, and dials priced by the last two timers | 1, 29 | 7.8, 15.0 | 0.4, 0.7 |
+| 2, with the dials to report starving | 6 | 9.0 | 0.4 |
+| that, without plans at home | 15 | 9.1 | 0.4 |
+| that, with plans at home and without the queue | 1 | 9.2 | 0.5 |
+| 3: as chosen, but swamped from 100 ms and not 250 | 2 | 15.0 | 1.0 |
+
+Most of what row 2 and its variants broke were false `no_holder`, and the long waits that contained them. They came back because the clients were no longer so late as to say nothing. The blocks had three or four holders at home,
+so two wrong misses there, beside the cut's, made a sample. Hence the rule for connected holders. That cause is inferred from the code: no false notice has come since its evidence is logged.
+
+## What failed
+
+- **One scout in place of the hops' probes.** A hop whose dial had timed out in the heal's rush then waited for its turn as a scout. And suspicions that are not confirmed age out of the outage, so plans went abroad again.
+- **Queueing every dial.** Not built. A question that waits in the client's own queue misses its deadline, while a later dial passes it, which is just what proves a hole. So only searches wait, and questions that have hung already.
+- **Telling a dial that has hung by its age.** A late loop makes every dial old. The kernel is asked whether it has repeated the SYN.
+- **Proving no hole while a cut swamps the client** ([late-proofs.md](late-proofs.md)) was left out, as it hides true holes.
+
+## Wrong guesses
+
+- That the failed dials were the roll call's. Most were dials beside silent connections, and second dials for messages that had joined a first one late.
+- That a development build would do for these runs. Its peers fill their four cores.
