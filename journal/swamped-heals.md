@@ -1,7 +1,8 @@
 # A cut must not swamp the clients that wait for its heal
 
 **Decision.** A client's dials that no hop waits for pass through one queue for each event loop (`net/src/transport/turns.rs`). A late client searches less often, plans within its side of a cut, and dials nobody on
-speculation while it is swamped. It takes no sample of misses for a holder that it is connected to. A waiting session looks for the reason of its wait at most each 125 ms.
+speculation while it is swamped. It takes no sample of misses for a holder that it is connected to. Its waiting sessions look for the reason of their wait only when that is due, and not at each input.
+**The heal is more than twice as quick, and still misses its target** of 8 s with no promise broken.
 
 ## The problem
 
@@ -12,7 +13,7 @@ taskset -c 0-4 scripts/cut-region.py target/release/relay journal/swamped-heals.
   --client-cores 4 --rivals 3 -- --hashed --set seed=1
 ```
 
-[Controls](late-proofs.md) had ended the false `no_holder`, and the heal still took 25 to 44 s. The clients began 600 dials a second throughout the cut, and their timers were 1.5 to 2 s late.
+With [controls](late-proofs.md) the heal still took 25 to 44 s. The clients began 600 dials a second throughout the cut, and their timers were 1.5 to 2 s late.
 A profile of the first 15 s, with the dials already thinned out:
 
 | share of the clients' CPU | % |
@@ -24,6 +25,20 @@ A profile of the first 15 s, with the dials already thinned out:
 
 Kademlia's part was not lookups. Each peer that enters a small table schedules a bootstrap, and the only way to cancel that is to start one. With [small buckets](client-buckets.md), a lookup swapped in up to twenty peers, and
 each hello might add one. A client now keeps those that say hello as spares, and cancels once for each lookup.
+
+## The result
+
+Release builds in turn, on five of 32 virtual cores of an AMD EPYC that ran nothing else. These are all the runs there.
+
+| seeds 1, 2, 3 | bd73adad | 04b91392 |
+| --- | --- | --- |
+| broken promises | 76, 20, 65 | **8, 2, 0** |
+| of those, false `no_holder` | 14, 7, 16 | 5, 2, 0 |
+| held-up sessions resume after the heal, median, s | 16.6, 13.4, 20.6 | **7.1, 7.0, 7.3** |
+| the last of them, s; 44 is the run's end | 44, 21.5, 44 | **12.0, 9.6, 11.4** |
+| timers late, p99, s | 1.7, 1.2, 1.7 | 0.6, 0.4, 0.6 |
+
+In 04b91392 clients that were on time looked less often too, and a look could come after a notice was due. That gave the fuzzer a silent wait, so both were taken back afterwards. [The false notices](bugs/notices-a-late-client-misjudges-a-cut.md) are open.
 
 ## Options
 
@@ -40,7 +55,14 @@ All on seed 1, one run each, on a host whose other cores were overloaded. **The 
 | 3: as chosen, but swamped from 100 ms and not 250 | 2 | 15.0 | 1.0 |
 
 Most of what row 2 and its variants broke were false `no_holder`, and the long waits that contained them. They came back because the clients were no longer so late as to say nothing. The blocks had three or four holders at home,
-so two wrong misses there, beside the cut's, made a sample. Hence the rule for connected holders. That cause is inferred from the code: no false notice has come since its evidence is logged.
+so two wrong misses there, beside the cut's, made a sample. Hence the rule for connected holders. That cause is inferred from the code, and it was not the only one.
+The queue shows no gain of its own in these runs. It held back about 600 of 2,650 handshakes at one heal.
+
+## What is left
+
+- A heal costs about 18 handshakes for each session, which needs six. Some 800 are the roll call's, made in the first seconds, when the witnesses at home seem to have lapsed.
+- Plans and the roll call still go through the whole table, and so does each input to a waiting session whose client is on time.
+- The simulator has no queue of dials.
 
 ## What failed
 

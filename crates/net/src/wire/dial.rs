@@ -281,3 +281,26 @@ impl Wire {
         outcome.inspect_err(|_| self.dial_limit.on_ended(way))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use relay_protocol::{Message, Time};
+
+    use super::*;
+    use crate::transport::Descriptor;
+    use crate::wire::Hello;
+
+    // Known issue: journal/bugs/net-a-cut-before-the-first-answer.md
+    #[test]
+    #[should_panic(expected = "nothing watches")]
+    fn a_question_that_waited_for_its_dial_is_watched_for_silence() {
+        let mut wire = Wire::new(Hello { model: None, listens: None, caller_port: None }, None);
+        let (node, connection) = (NodeId([1; 32]), ConnectionId::new_unchecked(1));
+        let mut dial = Dial::new(Outbox::default(), Cause::Own);
+        dial.push(None, Cause::Own, &Frame::Message(Message::Ping { stamp: 0, advert: None }), None).unwrap();
+        wire.dialing.insert(node, dial);
+        wire.on_connected(node, SourceIp(1), connection, true, "127.0.0.1:1".parse().ok());
+        wire.replace_silent(Time::ZERO, connection, Descriptor::default(), true);
+        assert!(wire.next_look().is_some(), "nothing watches the new connection");
+    }
+}

@@ -379,6 +379,23 @@ mod tests {
     }
 
     #[test]
+    fn a_late_client_takes_no_sample_of_misses_for_a_holder_that_it_is_connected_to() {
+        let mut shared = Shared::knowing((1..=9).map(|name| holder(name, ALL)));
+        let adverts = Vec::from_iter((1..=9).map(|name| shared.advert(name)));
+        let holder = |answer| Holder { span: ALL, answer, coordinates: None };
+        let holders = [vec![holder(Answer::Awaited)], vec![holder(Answer::Missed); 8]].concat();
+        let deserted = |Shared { discovery, detector, lag, .. }: &Shared| {
+            let view =
+                View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
+            view.late_verdict(at(5000), &[ALL], &Vec::from_iter(&adverts), &holders, true).deserted
+        };
+        assert_eq!(deserted(&shared), [ALL]);
+        shared.detector.expect(at(0), id(1), None, None);
+        shared.detector.on_answer(at(20), id(1), Some(at(0)));
+        assert_eq!(deserted(&shared), []);
+    }
+
+    #[test]
     fn an_answer_about_some_blocks_vouches_for_all_of_its_peer_s_span() {
         let mut shared = Shared::knowing([holder(1, ALL)]);
         shared.on_serving(at(20), id(1), FRONT, at(0));
