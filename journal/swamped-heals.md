@@ -58,9 +58,23 @@ Most of what row 2 and its variants broke were false `no_holder`, and the long w
 so two wrong misses there, beside the cut's, made a sample. Hence the rule for connected holders. That cause is inferred from the code, and it was not the only one.
 The queue shows no gain of its own in these runs. It held back about 600 of 2,650 handshakes at one heal.
 
+## In the simulator
+
+`relay lab fuzz --late --seeds 0..3600` fails 3 seeds at c3f05599, and 6 now: 247, 259, 2527 and 3391 are new. Any change draws late worlds anew. In 60 further draws each, those four fail 4, 4, 11 and 3 times before,
+and 4, 2, 11 and 4 times after. `shared-cores` has no long wait on five seeds, and one refuses too many, as its record allows. `region-cut-shared-cores` was not run.
+
+At c3f05599 `flapping` keeps every promise on seed 9721, where it once had two `overtaken`. No fix was made for them. The one long wait of `chats:real:1` is [K12](bugs/k12-stuck-batches-and-dead-neighbours.md), by its history:
+the repair went to a peer that had become ten times slower 2 s before. That run also has a first token after 30.6 s, and refuses 6 of 4,234.
+
+## On machines
+
+Not run. The question would be whether 2,100 peers keep their promises when calm, and then through a loss of power and a cut. While five cores still break some in the cut, more machines would only show the same.
+
 ## What is left
 
-- A heal costs about 18 handshakes for each session, which needs six. Some 800 are the roll call's, made in the first seconds, when the witnesses at home seem to have lapsed.
+- **The heal is bound by the clients' CPU.** In one of 7.8 s they made about 2,050 connections for 115 sessions, where their 86 clients' hops need some 700. They began 800 new dials for pings in the first 4 s.
+  In a profile of an earlier variant's heal, dials and handshakes took 31% of the CPU, the protocol 26%, and Kademlia 6%. The rest was mostly the messages' way through libp2p, the kernel and the lab's edge.
+  A round of the event loop then takes 0.4 to 0.7 s, and a session needs about a dozen: to dial, to renew and rewire its hops, and to send and pick a token.
 - Plans and the roll call still go through the whole table, and so does each input to a waiting session whose client is on time.
 - The simulator has no queue of dials.
 
