@@ -76,6 +76,8 @@ Read these first, in this order.
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
+| [row-cpu](row-cpu.md) | AES-GCM where both CPUs have it, and rows packed on vectors; copies mattered little |
+| [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
 | [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: one queue for dials, fewer of them, and a costly bootstrap of Kademlia |
@@ -90,6 +92,7 @@ Read these first, in this order.
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
+| [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
@@ -104,9 +107,9 @@ Read these first, in this order.
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [router-ties](router-ties.md) | models with experts differ from transformers only at near ties in the router |
-| [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; why GLM-5.2 is refused |
+| [sparse-attention](sparse-attention.md) | chosen positions are gathered into a cache of their own; how blocks can share an indexer |
 | [recurrent-state](recurrent-state.md) | Qwen3.5's live state is a log, and a state is kept for every 1,024 positions; how a peer charges for both |
-| [row-sizes](row-sizes.md) | a design, not built: boundaries of any size, rows with integers, and all that assumes one width |
+| [row-sizes](row-sizes.md) | each boundary has a shape of its own: several streams, token ids and an indexer's picks |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |

@@ -2,11 +2,12 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 62
+## Open: 65
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
 - [In a storm, a newcomer can pass a session that starves](admission-a-newcomer-passes-a-starving-session-in-a-storm.md)
+- [A newcomer goes on unverified while an older answer waits for a second holder](admission-a-newcomer-passes-a-verified-answer-that-lacks-a-holder.md)
 - [On very slow peers, a long prompt can wait far longer than its queue explains](admission-a-prompt-that-moves-loses-its-turn.md)
 - [A slow swarm whose spans overlap refuses two in five requests of a light load](admission-a-slow-swarm-refuses-a-light-load.md)
 - [A prompt whose peer slows down has neither a token nor a refusal in 30 s](admission-a-slowed-prompt-is-not-refused.md)
@@ -59,15 +60,17 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13h. A crowd that calls once, from many addresses, is passed on for minutes](s13h-a-crowd-calls-from-many-addresses.md)
 - [Where a dial takes 12 s, a newcomer can be refused by a swarm that has room](scale-a-newcomer-is-refused-while-it-dials.md)
+- [A sound holder that contradicted a faulty one, now dead, is barred](verifying-a-dead-faulty-holder-bars-its-successor.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
+- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 634
+## Fixed: 635
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -700,6 +703,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer with `--model URL` could not restart while that server was down](weights-no-restart-while-the-server-is-down.md)
 - [A founder stopped passing weights on, in silence, when the file's ETag changed](weights-not-passed-on-after-a-new-etag.md)
 - [A peer could not make room, since it never deleted the embedding or the head](weights-the-embedding-never-makes-room.md)
+- [Names, commits, refusals and outages of the Hub](weights-the-hub-as-people-use-it.md)
 - [After a failed sync, the next start served weights that were not on the disk](weights-trusted-after-a-failed-sync.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
 - [YaRN, added as Qwen's model cards say, did not lengthen the context](yarn-does-not-lengthen-the-context.md)

@@ -9,9 +9,9 @@ use crate::text::{TemplateSource, Text, TextSettings};
 use crate::{
     Block, CacheCost, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
-use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
+use crate::{NotFinite, Outline, Part, Precision, RowShape, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of every checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
@@ -42,7 +42,7 @@ pub struct Model {
 pub(crate) enum Origin {
     Seeded(Config),
     Hashed,
-    Checkpoint(Box<Checkpoint>),
+    Checkpoint(Arc<Checkpoint>),
 }
 
 impl Model {
@@ -55,7 +55,7 @@ impl Model {
     pub fn open_with(spec: &ModelSpec, kernels: Kernels) -> Result<Model, ModelError> {
         let (origin, blocks) = match *spec {
             ModelSpec::Seeded(blocks) => (Origin::Seeded(seeded::config(blocks)), blocks),
-            ModelSpec::Hashed(blocks) => (Origin::Hashed, blocks),
+            ModelSpec::Hashed(blocks) | ModelSpec::Ragged(blocks) => (Origin::Hashed, blocks),
             _ => return Ok(Model { kernels, ..Outline::read(spec)?.hash(None, |_, _| {})?.into() }),
         };
         let (width, vocabulary, context) = match &origin {
@@ -75,6 +75,9 @@ impl Model {
             context,
             end_tokens: Vec::new(),
             recurrence: None,
+            upkeep: 0,
+            inputs: matches!(spec, ModelSpec::Ragged(_))
+                .then(|| (0..blocks).map(hashed::ragged_input).collect()),
         };
         Ok(Model { kernels, ..Model::new(info, origin) })
     }
@@ -86,8 +89,8 @@ impl Model {
 
     /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
     /// have its shape is checked now, and that they have its bytes as each chunk is read.
-    pub fn with_origin(mut self, files: Outline) -> Result<Model, ModelError> {
-        let Origin::Checkpoint(checkpoint) = &mut self.origin else {
+    pub fn with_origin(self, files: Outline) -> Result<Model, ModelError> {
+        let Origin::Checkpoint(checkpoint) = &self.origin else {
             return Err(files.mismatch(&self.info.name));
         };
         checkpoint.set_origin(files)?;
@@ -167,9 +170,9 @@ impl Model {
     /// Loads one block's weights, for the CPU.
     pub fn load_block(&self, index: u16) -> Result<Block, ModelError> {
         self.load_ends_beside(index)?;
-        let Some(checkpoint) = self.checkpoint() else { return Ok(self.block_without_files(index)) };
+        let Origin::Checkpoint(checkpoint) = &self.origin else { return Ok(self.block_without_files(index)) };
         let build = |weights: &PartWeights<'_>| self.block_of(&checkpoint.manifest.config, index, weights);
-        PartWeights::load(checkpoint, Part::Block(index), build)
+        PartWeights::load_to_keep(checkpoint, Part::Block(index), build)
     }
 
     pub(crate) fn load_block_on(&self, device: &dyn Device, index: u16) -> Result<DeviceWeights, ModelError> {
@@ -198,10 +201,21 @@ impl Model {
         if self.checkpoint().is_some() { relay_kernels::on_threads(work) } else { work() }
     }
 
-    /// Writes the first block's input for `token`, which must be in the vocabulary. Only a holder of the
+    /// The first block's inputs for `tokens`, each as [`embed`](Self::embed) writes it.
+    pub fn embed_all(&self, tokens: impl IntoIterator<Item = u32, IntoIter: ExactSizeIterator>) -> Vec<f32> {
+        let (tokens, length) = (tokens.into_iter(), self.info.input(0).len());
+        let mut rows = vec![0.0; tokens.len() * length];
+        tokens.zip(rows.chunks_exact_mut(length)).for_each(|(token, row)| self.embed(token, row));
+        rows
+    }
+
+    /// Writes the first block's [input](ModelInfo::input) for `token`, which must be in the vocabulary. Only a holder of the
     /// first block can count on having the embedding: it panics if that cannot be loaded.
     pub fn embed(&self, token: u32, out: &mut [f32]) {
         assert!(token < self.info.vocabulary, "token {token} is outside the vocabulary");
+        assert_eq!(out.len(), self.info.input(0).len(), "the row has the first block's shape");
+        let (out, integers) = out.split_at_mut(self.info.width);
+        integers.fill(token as f32);
         match self.config() {
             Some(config) => self.load_embedding(config).expect("block 0 is loaded first").embed(token, out),
             None => out.copy_from_slice(&hashed::embed(token)),
@@ -328,6 +342,9 @@ impl Model {
     pub(crate) fn block_without_files(&self, index: u16) -> Block {
         match &self.origin {
             Origin::Seeded(config) => self.block_of(config, index, &Seeded::block(config, index)),
+            Origin::Hashed if self.info.inputs.is_some() => {
+                Block(Weights::Ragged { index, shapes: [index, index + 1].map(|it| self.info.input(it)) })
+            }
             Origin::Hashed => Block(Weights::Hashed { index }),
             Origin::Checkpoint(checkpoint) => {
                 let zeros = PartWeights::blank(checkpoint, Part::Block(index));
@@ -371,21 +388,25 @@ impl Model {
 
 impl From<Checkpoint> for Model {
     fn from(checkpoint: Checkpoint) -> Model {
-        let Config { width, vocabulary, context, .. } = checkpoint.manifest.config;
+        let (config, precision) = (&checkpoint.manifest.config, checkpoint.manifest.precision());
+        let Config { width, vocabulary, context, .. } = *config;
+        let inputs: Arc<[RowShape]> = config.boundaries().map(|boundary| boundary.shape()).collect();
         let info = ModelInfo {
             name: checkpoint.name.clone(),
             id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
             manifest: Some(checkpoint.hash()),
-            precision: checkpoint.manifest.precision(),
-            blocks: checkpoint.manifest.config.blocks(),
+            precision,
+            blocks: config.blocks(),
             width,
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
-            recurrence: CacheCost::of_blocks(&checkpoint.manifest.config, checkpoint.manifest.precision())
+            recurrence: CacheCost::of_blocks(config, precision)
                 .filter_map(CacheCost::recurrence)
                 .reduce(Recurrence::max),
+            upkeep: config.layers.iter().map(|layer| layer.attention.upkeep(precision)).max().unwrap_or(0),
+            inputs: Some(inputs).filter(|inputs| inputs.iter().any(|&row| row != RowShape::plain(width))),
         };
-        Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
+        Model::new(info, Origin::Checkpoint(Arc::new(checkpoint)))
     }
 }

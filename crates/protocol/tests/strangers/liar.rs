@@ -45,6 +45,10 @@ pub enum Lie {
     ConfirmsAll,
     FailsKnownAnswers,
     IgnoresKnownAnswerTests,
+    /// These three concern only receipts, and are not drawn.
+    DeniesItsInputs,
+    DeniesItsOutputs,
+    WithholdsReceipts,
 }
 
 /// Whom a lie about rows is told to.
@@ -195,6 +199,26 @@ impl Liar {
             (Message::Inputs { to: id, rows, .. } | Message::Outputs { from: id, rows, .. }, _) => {
                 return self.tell_of_rows(lie, to, *id, rows, more);
             }
+            (Message::Receipts { id, start, hashes, .. }, Lie::Forges(Readers::All | Readers::Client)) => {
+                let is_last = self.replicas.values().all(|it| it.1.end <= self.replicas[id].1.end);
+                for (end, [_, output]) in (*start + 1..).zip(hashes) {
+                    // It stands by what it has told the client, and makes up the rest.
+                    let told = self.hashes.get(&(*id, end)).copied();
+                    if is_last || lie == Lie::Forges(Readers::All) {
+                        *output = told.unwrap_or(RunningHash(!output.0));
+                    }
+                }
+            }
+            (Message::Receipts { hashes, .. }, Lie::DeniesItsInputs) => {
+                hashes.iter_mut().for_each(|it| it[0].0 ^= 1)
+            }
+            (Message::Receipts { hashes, .. }, Lie::DeniesItsOutputs) => {
+                hashes.iter_mut().for_each(|it| it[1].0 ^= 1)
+            }
+            (
+                Message::Receipts { .. },
+                Lie::WithholdsReceipts | Lie::Withholds(Readers::All) | Lie::Creeps,
+            ) => return false,
             (Message::Status(status), Lie::Refuses(reason)) => envelope.message = refusal(status.id, reason),
             (Message::Status(status), Lie::ForgesAndLeaves) if self.has_left => {
                 envelope.message = refusal(status.id, Refusal::NotHeld)

@@ -30,7 +30,7 @@ pub struct Args {
     /// In every seed, have all sessions verified, and add peers that lie [default: in a quarter]
     #[arg(long)]
     liars: bool,
-    /// As --liars, and some peers also lie about their `taps`, `copies` or `alarms`
+    /// As --liars, and some peers also lie about their `taps`, `copies` or `alarms`, or one about its rows and `receipts`
     #[arg(long, value_name = "WHAT", conflicts_with = "where_possible")]
     forge: Option<fuzz::Forgery>,
     /// Have verified sessions go on where a block has no second holder, as in a public swarm
@@ -54,6 +54,9 @@ pub struct Args {
     /// Have answers run to the end of small KV caches of unequal sizes
     #[arg(long)]
     cache_ends: bool,
+    /// Compute a model whose rows differ in size from boundary to boundary
+    #[arg(long)]
+    ragged: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -81,6 +84,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
+        ragged,
         strategy,
         trace,
         redraw,
@@ -97,6 +101,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
+        ragged,
         strategy,
         trace,
         redraw,

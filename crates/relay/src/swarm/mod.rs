@@ -60,7 +60,7 @@ pub struct Swarm {
     /// Whether `key` is the one that the peer's folder keeps as a founder's.
     pub is_own_key: bool,
     pub weights: Option<PathBuf>,
-    no_gossip: bool,
+    strategy: Strategy,
     /// The time that has gone on waiting for its nodes to answer.
     search_time: Mutex<Duration>,
 }
@@ -271,7 +271,7 @@ impl Swarm {
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
-        let strategy = Strategy { gossip: !self.no_gossip, ..Strategy::default() };
+        let strategy = self.strategy.clone();
         NodeOptions { key: self.key, strategy, ..NodeOptions::new(Arc::new(model), join) }
     }
 
@@ -386,7 +386,9 @@ pub fn default_model(memory: &Memory) -> anyhow::Result<Model> {
 /// A name that came from another node must not be taken for a file of ours.
 fn open_built_in(name: &str) -> anyhow::Result<Model> {
     match name.parse()? {
-        spec @ (ModelSpec::Seeded(_) | ModelSpec::Hashed(_)) => Ok(Model::open(&spec)?),
+        spec @ (ModelSpec::Seeded(_) | ModelSpec::Hashed(_) | ModelSpec::Ragged(_)) => {
+            Ok(Model::open(&spec)?)
+        }
         _ => bail!("the swarm names a file of ours, {name:?}, as its model"),
     }
 }
