@@ -6,11 +6,9 @@
 use std::time::Duration;
 
 use super::load::BusyShare;
-use crate::spec::MOST_BUSY;
+use crate::spec::{MOST_BUSY, MOST_STEADY};
 use crate::{Class, Time};
 
-/// Newcomers are refused once the steady streams take this share of the uplink. The rest is for bulk.
-const MOST_STEADY: f32 = 0.65;
 /// A repair that waits counts as so many steps, and a prompt or a copy that is filling as so many.
 const REPAIR_WEIGHT: f32 = 80.0;
 const FILLING_WEIGHT: f32 = 8.0;

@@ -16,6 +16,8 @@ pub(crate) const STANDBYS_FILL: f32 = 0.75;
 const LONG_STANDBYS_FILL: f32 = 0.85;
 /// Standbys are taken until this share of the memory for rows is claimed, likewise.
 pub(crate) const COPIES_FILL: f32 = 0.9;
+/// Newcomers are refused once the steady streams take this share of the uplink. The rest is for bulk.
+pub(crate) const MOST_STEADY: f32 = 0.65;
 /// An uplink that sends for this share of the time has little left for bulk.
 const FULL_UPLINK: f32 = 0.8;
 /// Queues are priced as if nothing were ever busier than this.
