@@ -26,6 +26,8 @@ Read these first, in this order.
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
 | [thin-links](thin-links.md) | a peer learns its uplink from the queue that all its packets share; a client keeps a small window of bulk for a thin peer |
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
+| [when-a-swarm-is-full](when-a-swarm-is-full.md) | a swarm fills as far as its copies and repairs allow; a verified prompt is timed by its slower chain |
+| [finding-a-route](finding-a-route.md) | newcomers kept choosing among old adverts, and now settle |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
