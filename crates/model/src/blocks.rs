@@ -30,8 +30,8 @@ pub struct SpanLane<'a> {
     pub blocks: Range<u16>,
     /// The session's cache for each of them. All hold the same number of positions.
     pub caches: &'a mut [Cache],
-    /// `[positions][width]`: the inputs that follow those in the caches, replaced by the last block's outputs.
-    pub rows: &'a mut [f32],
+    /// The inputs that follow those in the caches, replaced by the last block's outputs.
+    pub rows: &'a mut Vec<f32>,
 }
 
 impl Blocks {
@@ -113,6 +113,7 @@ impl Blocks {
                     let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
                     block
                         .forward(&mut passing.map(|lane| lane.in_block(index)).collect::<SmallVec<[_; 8]>>());
+                    block.check()?;
                 }
                 // Rows stay on the device until a lane begins or ends, or a block is the CPU's.
                 Held::Device(first) => {
