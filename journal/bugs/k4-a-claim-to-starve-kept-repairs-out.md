@@ -8,7 +8,7 @@ identities with one token each did the same to any peer that was an eighth full,
 **Cause.** Room was kept from younger repairs for as long as an older session was said to starve: eight positions for each that its client had computed,
 1,024 more for each identity, and up to a quarter of the cache on anybody's word.
 
-**Fix.** A repair that has room gives way to those in line for 3 s, whoever and however many they are (`server/giving_way.rs`). An honest older session asks
+**Fix.** A repair that has room gives way to those in line for 3 s, whoever and however many they are (`server/line.rs`). An honest older session asks
 again within that time. If the repair has no room anyway, its 3 s begin anew, so room that comes free still goes to the oldest. And a claim to over a
 quarter of the cache holds repairs up only for as much as its client has computed there, and 1,024 positions.
 

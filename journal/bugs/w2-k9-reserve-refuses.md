@@ -26,7 +26,7 @@ Judging each block by the lesser of its own fill and the swarm's was tried first
 harder `overload`. Counting only steps against an uplink's spare rate changed no refusal.
 
 **Test.** `seventy_peers_take_a_tenth_of_the_main_job_s_load` and `one_thin_block_does_not_close_a_swarm_that_has_room` in `crates/lab/tests/simulation/admission.rs`, and
-`a_newcomer_waits_for_peers_to_move_to_a_thin_block_unless_the_whole_swarm_is_full` in `crates/protocol/src/client/pipeline/replan.rs`.
+`a_newcomer_waits_for_peers_to_move_if_a_full_holder_expects_some` in `crates/protocol/src/client/pipeline/replan.rs`.
 
 **Attacked.** Independently, by crashing one of the thin block's five holders in the test's world, on 60 fresh seeds each with long prompts and with more sessions. Refusals fell from 59 to 33% and from 46 to 17%.
 On 3 of those 120 seeds one session then waited for room under `capacity`, for up to 55 s, where none had: the holders that are left have [only just room for all](w2b-the-room-that-is-left-is-in-scraps.md). With quick links, where this reserve never set in, that

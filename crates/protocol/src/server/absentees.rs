@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::allowance::Allowance;
-use crate::limits::{CUT_MEMORY, CUT_SPREAD, HEAD_START, STARVING_LEASE, SYN_PERIOD};
+use crate::limits::{CUT_MEMORY, CUT_SPREAD, SYN_PERIOD};
 use crate::membership::CutOffChain;
 use crate::time::{from_ms, to_ms};
 use crate::{NodeId, ReplicaId, Time};
@@ -43,8 +43,6 @@ pub(super) struct Absentees {
     chain_outgrown: Option<Time>,
     /// How long the sessions beyond that cut would need for their next token.
     heal_time: Duration,
-    /// Until when those that are back keep newcomers out. By then each has either resumed or said that it starves.
-    go_first_until: Time,
     belief: Allowance<BELIEF_RETURNS>,
     /// Each newcomer's replica, and when it may start.
     on_probation: Vec<(ReplicaId, Time)>,
@@ -90,10 +88,6 @@ impl Absentees {
         self.is_cut
     }
 
-    pub fn go_first(&self, now: Time) -> bool {
-        now < self.go_first_until
-    }
-
     /// Notes that a newcomer has been admitted. True if it must not start yet.
     pub fn on_newcomer(&mut self, now: Time, id: ReplicaId, is_last_hop: bool, max_queue_ms: f32) -> bool {
         // The other hops can do their part meanwhile, and those behind a hop that waited would take its client for a hoarder.
@@ -108,24 +102,14 @@ impl Absentees {
         wait.is_some()
     }
 
-    /// Notes that a silent client is back, and returns the newcomers that must give way.
-    pub fn on_return(&mut self, now: Time) -> Vec<ReplicaId> {
-        if !self.is_cut || !self.belief.draw(now) {
-            return Vec::new();
-        }
-        self.go_first_until = now + STARVING_LEASE;
-        self.take_newcomers()
+    /// Notes that a silent client is back. True if others are expected behind it, so that newcomers must give way.
+    pub fn on_return(&mut self, now: Time) -> bool {
+        self.is_cut && self.belief.draw(now)
     }
 
     /// All newcomers on probation, to make way for a session that starves. That may need longer for its token than they were to wait.
     pub fn take_newcomers(&mut self) -> Vec<ReplicaId> {
         self.on_probation.drain(..).map(|(id, _)| id).collect()
-    }
-
-    /// Notes that the peer has just begun to serve blocks whose other holders are short of room. Sessions may be starving for
-    /// them, and have yet to find it.
-    pub fn on_relief(&mut self, now: Time) {
-        self.go_first_until = self.go_first_until.max(now + HEAD_START);
     }
 
     /// The newcomers that may start now.

@@ -1,22 +1,19 @@
 //! Admission control: whether a peer takes on an active replica.
 //!
-//! A repair needs only room and a queue that it can bear. A new session must also leave a reserve for repairs, and
-//! waits while any session starves.
-
-use std::time::Duration;
+//! A repair needs only room and a queue that it can bear. A new session must also leave a reserve for repairs.
+//! Both wait for their turn in the [line](super::line).
 
 use relay_model::PAGE_POSITIONS;
 
 use super::grant::Growth;
 use super::kv_store::{Ignore, KvStore};
+use super::line::{Line, Repair};
 use super::places::{Places, Prospect};
 use super::reserve::LEAST_RESERVE;
-use crate::limits::{NEWCOMER_QUEUE, STARVING_LEASE};
-use crate::time::to_ms;
-use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
+use crate::limits::NEWCOMER_QUEUE;
+use crate::time::{from_ms, to_ms};
+use crate::{Cause, Class, Demand, Refusal, Span, Time};
 
-/// When the line is full, the lowest in rank is forgotten.
-const MOST_STARVING: usize = 256;
 /// Long work bears a queue of this many times its own length.
 const BEARABLE_QUEUE: f32 = 2.0;
 
@@ -26,14 +23,9 @@ pub(super) struct Admission {
     /// See [`Reserve::cache_share`](super::reserve::Reserve::cache_share).
     pub cache_reserve_share: f32,
     pub places: Places,
-    /// The highest rank first.
-    starving: Vec<Waiter>,
-}
-
-struct Waiter {
-    client: NodeId,
-    starving: Starving,
-    until: Time,
+    /// The blocks that are short of holders in a swarm that has room.
+    pub thin_blocks: Vec<u16>,
+    pub line: Line,
 }
 
 /// A request for room, with what the peer's schedulers say of it.
@@ -66,30 +58,64 @@ impl Admission {
             reserve_share: LEAST_RESERVE,
             cache_reserve_share: LEAST_RESERVE,
             places: Places::default(),
-            starving: Vec::new(),
+            thin_blocks: Vec::new(),
+            line: Line::default(),
         }
     }
 
+    /// Takes an applicant in its turn, if it has room and can bear the queues. A repair is known by its `name`.
+    pub fn admit<K: Copy + Ord + std::hash::Hash>(
+        &mut self,
+        now: Time,
+        store: &KvStore<K>,
+        name: Repair,
+        applicant: &Applicant,
+    ) -> Result<(), Refusal> {
+        let span = applicant.span;
+        let wait_for = |turn: Time| {
+            if turn > now { Err(Refusal::not_yet(Cause::Elders, span, turn - now)) } else { Ok(()) }
+        };
+        if applicant.class == Class::Prefill {
+            wait_for(self.line.expects_until)?;
+        }
+        if applicant.is_newcomer() {
+            self.check(store, applicant)?;
+            wait_for(self.line.newcomer_s_turn(span))?;
+            return if applicant.is_saturated { Err(self.full(span)) } else { Ok(()) };
+        }
+        let Err(refusal) = self.check(store, applicant) else { return Ok(()) };
+        if self.check_beside(store, applicant, 0).is_err() {
+            self.line.on_no_room(name);
+            return Err(refusal);
+        }
+        wait_for(self.line.repair_s_turn(now, name))
+    }
+
+    /// Whether it has room beside the older sessions that starve, and can bear the queues.
     pub fn check<K: Copy + Ord + std::hash::Hash>(
         &self,
         store: &KvStore<K>,
         applicant: &Applicant,
     ) -> Result<(), Refusal> {
+        let lengths = self.line.elders(applicant.span, applicant.demand.rank).map(|it| it.expected_length);
+        // A session that can never fit here must not hold up other repairs.
+        let owed = lengths.filter(|&it| it <= self.capacity).map(|it| u64::from(store.room().taken_by(it)));
+        self.check_beside(store, applicant, owed.sum())
+    }
+
+    /// The same, if a repair must leave so many positions that are `owed`.
+    fn check_beside<K: Copy + Ord + std::hash::Hash>(
+        &self,
+        store: &KvStore<K>,
+        applicant: &Applicant,
+        owed: u64,
+    ) -> Result<(), Refusal> {
         let Applicant { span, demand, .. } = *applicant;
         let is_repair = !applicant.is_newcomer();
-        let waiting =
-            || self.starving.iter().map(|waiter| &waiter.starving).filter(|it| it.span.overlaps(span));
-        // A session that can never fit here must not hold up other repairs.
-        let older = waiting()
-            .map(|it| it.demand)
-            .filter(|it| it.rank > demand.rank && it.expected_length <= self.capacity);
         // Sending a follow-up away would cost a replay, and so leave no more time for those of a repair.
         let reserve_share =
             if applicant.is_continued { self.cache_reserve_share } else { self.reserve_share };
-        let kept = match is_repair {
-            true => older.map(|it| u64::from(store.room().taken_by(it.expected_length))).sum(),
-            false => (reserve_share * self.capacity as f32) as u64,
-        };
+        let kept = if is_repair { owed } else { (reserve_share * self.capacity as f32) as u64 };
         let growth = Growth::from(demand);
         // A claim of a row or two takes a whole page, and so would be a cheap way to push a stalled session out.
         let may_displace = is_repair && demand.expected_length > PAGE_POSITIONS;
@@ -128,17 +154,24 @@ impl Admission {
             full.next().map(|first| Span::new(first, full.next_back().unwrap_or(first) + 1))
         };
         if full_blocks(false).is_some() {
-            return Err(full_blocks(true).map_or(Refusal::Backlogged, Refusal::Full));
+            let full = |blocks| if is_repair { Refusal::Full(blocks) } else { self.full(blocks) };
+            return Err(full_blocks(true).map_or(Refusal::backlogged(span), full));
         }
         let bearable_ms = demand.max_queue_ms.max(BEARABLE_QUEUE * applicant.work_ms);
         // Each of a herd could pass those before it, and be quoted a short queue that the next ones make too long.
-        if applicant.queue_ms > bearable_ms
-            || applicant.backlog_ms > bearable_ms.max(to_ms(NEWCOMER_QUEUE))
-            || applicant.is_newcomer() && waiting().next().is_some()
-        {
-            return Err(Refusal::Backlogged);
+        let passed_ms = applicant.backlog_ms - bearable_ms.max(to_ms(NEWCOMER_QUEUE));
+        match passed_ms.max(applicant.queue_ms - bearable_ms) {
+            excess_ms if excess_ms > 0.0 => Err(Refusal::not_yet(Cause::Backlog, span, from_ms(excess_ms))),
+            _ => Ok(()),
         }
-        if !is_repair && applicant.is_saturated { Err(Refusal::Full(span)) } else { Ok(()) }
+    }
+
+    /// What a newcomer is told of some `blocks` that have no room for it.
+    fn full(&self, blocks: Span) -> Refusal {
+        match self.thin_blocks.iter().any(|&block| blocks.contains(block)) {
+            true => Refusal::not_yet(Cause::Holders, blocks, Default::default()),
+            false => Refusal::Full(blocks),
+        }
     }
 
     /// If a block has only two holders, the room of its verified sessions, and of one among them that neither holder could cache twice.
@@ -197,33 +230,6 @@ impl Admission {
     pub fn least_reserve(&self) -> u64 {
         (LEAST_RESERVE * self.capacity as f32) as u64
     }
-
-    pub fn has_starving(&self) -> bool {
-        !self.starving.is_empty()
-    }
-
-    /// Puts a client's oldest starving session in line, or renews its place.
-    pub fn on_starving(&mut self, now: Time, client: NodeId, starving: Starving) {
-        self.forget(client);
-        let place =
-            self.starving.partition_point(|waiter| waiter.starving.demand.rank > starving.demand.rank);
-        self.starving.insert(place, Waiter { client, starving, until: now + STARVING_LEASE });
-        self.starving.truncate(MOST_STARVING);
-    }
-
-    /// Takes away a client's place in line.
-    pub fn forget(&mut self, client: NodeId) {
-        self.starving.retain(|waiter| waiter.client != client);
-    }
-
-    pub fn expire(&mut self, now: Time) {
-        self.starving.retain(|waiter| waiter.until > now);
-    }
-
-    /// Lengthens the places in line by a time in which they could not be renewed.
-    pub fn excuse(&mut self, asleep: Duration) {
-        self.starving.iter_mut().for_each(|waiter| waiter.until += asleep);
-    }
 }
 
 #[cfg(test)]
@@ -236,7 +242,8 @@ mod tests {
     use super::*;
 
     const ROOM: CacheRoom = CacheRoom { capacity: 1000, recurrence: None, upkeep: 0 };
-    use crate::{Class, Demand, NodeId, Refusal, Span, Starving, Time};
+    use crate::limits::STARVING_LEASE;
+    use crate::{NodeId, SessionId, Starving};
 
     const ALL: Span = Span::new(0, 2);
     const STRANGER: NodeId = NodeId([1; 32]);
@@ -341,17 +348,29 @@ mod tests {
     #[test]
     fn room_that_is_only_promised_is_worth_waiting_for() {
         let refusal = Admission::new(1000).check(&half_full(0), &applicant(Class::Prefill, 600, 0));
-        assert_eq!(refusal, Err(Refusal::Backlogged));
+        assert_eq!(refusal, Err(Refusal::backlogged(ALL)));
     }
 
     #[test]
     fn a_starving_session_goes_before_newcomers_and_younger_repairs() {
         let (mut admission, store) = (Admission::new(1000), half_full(500));
-        admission.on_starving(Time::ZERO, STRANGER, Starving { span: ALL, demand: demand(400, 5) });
-        assert_eq!(admission.check(&store, &applicant(Class::Prefill, 1, 0)), Err(Refusal::Backlogged));
-        assert!(admission.check(&store, &applicant(Class::Repair, 200, 4)).is_err());
-        assert_eq!(admission.check(&store, &applicant(Class::Repair, 200, 6)), Ok(()));
-        admission.expire(Time::ZERO + STARVING_LEASE);
-        assert_eq!(admission.check(&store, &applicant(Class::Prefill, 1, 0)), Ok(()));
+        admission.line.on_starving(Time::ZERO, STRANGER, Starving { span: ALL, demand: demand(400, 5) });
+        let mut ask = |now, it| admission.admit(now, &store, (STRANGER, SessionId(1)), &it);
+        let waits = |wait| Err(Refusal::not_yet(Cause::Elders, ALL, wait));
+        assert_eq!(ask(Time::ZERO, applicant(Class::Prefill, 1, 0)), waits(STARVING_LEASE));
+        assert_eq!(ask(Time::ZERO, applicant(Class::Repair, 200, 4)), waits(from_ms(3000.0)));
+        assert_eq!(ask(Time::ZERO, applicant(Class::Repair, 200, 6)), Ok(()));
+        assert_eq!(ask(Time::ZERO + STARVING_LEASE, applicant(Class::Prefill, 1, 0)), Ok(()));
+    }
+
+    #[test]
+    fn a_newcomer_is_told_when_the_queue_will_be_bearable_and_whether_holders_may_come() {
+        let (mut admission, store) = (Admission::new(1000), half_full(500));
+        let queued = Applicant { queue_ms: 3000.0, ..applicant(Class::Prefill, 1, 0) };
+        let retry = Refusal::NotYet { cause: Cause::Backlog, blocks: ALL, retry_ms: 2000 };
+        assert_eq!(admission.check(&store, &queued), Err(retry));
+        admission.thin_blocks = vec![1];
+        let retry = Refusal::NotYet { cause: Cause::Holders, blocks: ALL, retry_ms: 0 };
+        assert_eq!(admission.check(&store, &applicant(Class::Prefill, 490, 0)), Err(retry));
     }
 }

@@ -53,7 +53,7 @@ impl Server {
     fn on_default(&mut self, now: Time, owner: Owner, part: f32) {
         self.reputation.on_default(now, owner, part);
         if self.reputation.has_defaulted(owner) {
-            self.admission.forget(owner.0);
+            self.admission.line.forget(owner.0);
         }
     }
 
@@ -140,7 +140,7 @@ impl Server {
         let begun = Ignore { unstarted: true, ..Ignore::default() };
         let peak = self.table.store().forecast(self.span, None, begun).into_iter().max().unwrap_or(0);
         let spare = u64::from(self.table.capacity()).saturating_sub(peak);
-        let is_open = !self.admission.has_starving() && !self.is_saturated();
+        let is_open = !self.admission.line.has_starving() && !self.is_saturated();
         let kept = self.admission.kept_from_newcomers(self.table.store().awaited(self.span));
         let free = if peak == 0 { spare } else { spare.saturating_sub(kept) };
         let longest = |room: u64| self.table.store().room().growth_within(0, room as u32);

@@ -3,20 +3,19 @@
 use std::time::Duration;
 
 use super::Server;
-use super::admission::{Admission, Applicant};
+use super::admission::Applicant;
 use super::downlink::stream_class;
-use super::giving_way::Repair;
 use super::grant::Growth;
 use super::promise::Promise;
 use super::replica::{Heritage, Replica};
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
-use crate::limits::{BULK_MEMORY, SHORT_PREFILL};
+use crate::limits::{BULK_MEMORY, SHORT_PREFILL, STARVING_LEASE};
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::{
-    Class, Demand, Hooks, Load, Message, NodeId, Output, Refusal, ReplicaId, ReplicaSpec, Role, SourceIp,
-    Span, Starving, Time,
+    Cause, Class, Demand, Hooks, Load, Message, NodeId, Output, Refusal, ReplicaId, ReplicaSpec, Role,
+    SourceIp, Span, Starving, Time,
 };
 
 /// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
@@ -28,8 +27,12 @@ const UNPAID_ROOM: Duration = Duration::from_secs(8);
 impl Server {
     pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec, hooks: Hooks) {
         let id = spec.id;
-        if self.table.live.get(&id).is_some_and(|it| it.client == owner.0 && it.is_deserted(now)) {
-            self.absentees.on_return(now).into_iter().for_each(|id| self.evict(now, id, Refusal::Backlogged));
+        if self.table.live.get(&id).is_some_and(|it| it.client == owner.0 && it.is_deserted(now))
+            && self.absentees.on_return(now)
+        {
+            // By then each of those who are back has either resumed or said that it starves.
+            self.admission.line.expects_until = now + STARVING_LEASE;
+            self.send_newcomers_away(now);
         }
         let retained = self.table.retained(id);
         let granted = match self.table.live.get(&id).map(Box::as_ref).or(retained) {
@@ -149,7 +152,9 @@ impl Server {
                 Ok(Growth { end: length, ..growth })
             }
             // A session that moves back to its own KV cache is no newcomer, and a refusal would only cost it a replay.
-            Err(Refusal::Backlogged) if spec.demand.has_tokens() && begun + BACKGROUND_ROWS >= length => {
+            Err(Refusal::NotYet { cause: Cause::Backlog | Cause::Elders, .. })
+                if spec.demand.has_tokens() && begun + BACKGROUND_ROWS >= length =>
+            {
                 let repair = self.applicant(now, owner.0, span, Class::Repair, spec.demand, begun);
                 self.admission.check(self.table.store(), &repair).map(|()| growth)
             }
@@ -164,7 +169,7 @@ impl Server {
             return Err(Refusal::NotHeld);
         }
         if !hooks.recorded.is_empty() && !self.has_room_to_record(&hooks, open.limit) {
-            return Err(Refusal::Backlogged);
+            return Err(Refusal::backlogged(open.span));
         }
         let parent = self.table.find_parent(now, owner.0, spec.id, &open);
         let parent = parent.filter(|it| self.table.retained(it.id).is_some_and(|old| old.suits(*it, &hooks)));
@@ -175,7 +180,7 @@ impl Server {
         }
         self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.computed))?;
         while let Some(surplus) = self.table.surplus(now) {
-            self.evict(now, surplus, Refusal::Backlogged);
+            self.evict(now, surplus, Refusal::backlogged(self.span));
         }
         let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
         replica.hook(&self.model, hooks);
@@ -226,9 +231,6 @@ impl Server {
         if spec.role == Role::Standby {
             return Ok(());
         }
-        if spec.class == Class::Prefill && self.absentees.go_first(now) {
-            return Err(Refusal::Backlogged);
-        }
         let mut applicant = self.applicant(now, owner.0, span, spec.class, spec.demand, begun);
         // A chain may pass this peer twice. The session's own work is no reason to refuse it, or it would be refused for ever.
         let is_sibling = |it: &Replica| it.client == owner.0 && it.spec.id.session == spec.id.session;
@@ -243,27 +245,18 @@ impl Server {
         {
             return Err(Refusal::Full(span));
         }
-        let verdict = self.admission.check(self.table.store(), &applicant);
-        if verdict.is_err() && self.has_given_way(now, (owner.0, spec.id.session), &applicant) {
-            return Ok(());
-        }
-        if matches!(verdict, Err(Refusal::Full(_))) {
+        let verdict = self.admission.admit(now, self.table.store(), (owner.0, spec.id.session), &applicant);
+        if verdict.is_err_and(Refusal::is_full) {
             self.reputation.on_turned_away(now, owner);
         }
         verdict
     }
 
-    /// Whether a refused applicant is a repair that has room, and has left it to the sessions that starve for long enough.
-    fn has_given_way(&mut self, now: Time, repair: Repair, applicant: &Applicant) -> bool {
-        if applicant.is_newcomer() {
-            return false;
+    /// Evicts the newcomers that are on probation, for older sessions.
+    fn send_newcomers_away(&mut self, now: Time) {
+        for id in self.absentees.take_newcomers() {
+            self.evict(now, id, Refusal::not_yet(Cause::Elders, self.span, STARVING_LEASE));
         }
-        let with_nobody_in_line = Admission::new(self.table.capacity());
-        if with_nobody_in_line.check(self.table.store(), applicant).is_err() {
-            self.giving_way.on_no_room(repair);
-            return false;
-        }
-        !self.giving_way.must_wait(now, repair)
     }
 
     /// Refuses a standby whose inputs find no memory, and sends others elsewhere if they would displace awaited replicas.
@@ -275,13 +268,13 @@ impl Server {
         span: Span,
     ) -> Result<(), Refusal> {
         match (spec.role, spec.class) {
-            (Role::Standby, _) if self.lag.is_busy() => Err(Refusal::Backlogged),
+            (Role::Standby, _) if self.lag.is_busy() => Err(Refusal::backlogged(span)),
             (Role::Standby, _) if self.has_room_for_copy(now, owner, spec.demand.length) => Ok(()),
             (Role::Standby, _) => Err(Refusal::Full(span)),
             (_, Class::Decode | Class::Repair) => Ok(()),
             _ if !self.admission.displaces(self.table.store(), span, spec.demand) => Ok(()),
             (_, Class::Prefill) if self.table.retention.lets_displace(now, owner.0) => Ok(()),
-            _ => Err(Refusal::Backlogged),
+            _ => Err(Refusal::backlogged(span)),
         }
     }
 
@@ -377,12 +370,10 @@ impl Server {
                 || is_short && demand.expected_length <= capacity / 4;
             let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };
             if self.reputation.believes_starving(now, owner, is_proven) {
-                self.admission.on_starving(now, owner.0, Starving { span, demand });
-                for id in self.absentees.take_newcomers() {
-                    self.evict(now, id, Refusal::Backlogged);
-                }
+                self.admission.line.on_starving(now, owner.0, Starving { span, demand });
+                self.send_newcomers_away(now);
             } else {
-                self.admission.forget(owner.0);
+                self.admission.line.forget(owner.0);
             }
         }
         self.out.outbox.reply(now, owner.0, Message::Load(self.load()));

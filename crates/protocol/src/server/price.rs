@@ -77,7 +77,7 @@ impl Server {
         let rows_share = self.market.rows.update(now, self.batcher.row_time.all);
         self.load.draft_share = self.market.drafts.update(now, self.batcher.row_time.drafts);
         if self.market.is_swarm_full
-            || self.admission.has_starving()
+            || self.admission.line.has_starving()
             || self.lag.is_busy()
             || self.is_saturated()
         {

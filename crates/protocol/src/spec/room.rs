@@ -1,5 +1,7 @@
 //! What a session asks of a peer, what the peer has to give, and why it says no.
 
+use std::time::Duration;
+
 use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 
@@ -48,12 +50,55 @@ pub struct Demand {
 pub enum Refusal {
     /// These blocks have no room, or needed the replica's room for others.
     Full(Span),
-    /// There is too much queued work or too many starving sessions ahead. That soon passes.
-    Backlogged,
+    /// These blocks may soon take it.
+    NotYet {
+        /// What it would wait for.
+        cause: Cause,
+        /// The part of its span that has to wait.
+        blocks: Span,
+        /// Asking again sooner is of no use, as far as the peer can tell.
+        retry_ms: u16,
+    },
     /// It does not serve those blocks of that model, or the spec is not valid.
     NotHeld,
     /// It restarted, or evicted the replica after its lease ended.
     Unknown,
+}
+
+/// What a replica that is refused for now would wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Work that is queued, or room that has only been promised.
+    Backlog,
+    /// Older sessions, which starve or are just back from a cut.
+    Elders,
+    /// More holders. The blocks are full, but the swarm has room, so peers should move there.
+    Holders,
+}
+
+impl Refusal {
+    /// Some `blocks` may take it after this `wait`.
+    pub fn not_yet(cause: Cause, blocks: Span, wait: Duration) -> Refusal {
+        Refusal::NotYet { cause, blocks, retry_ms: u16::try_from(wait.as_millis()).unwrap_or(u16::MAX) }
+    }
+
+    /// Some `blocks` have a backlog of unknown length.
+    pub fn backlogged(blocks: Span) -> Refusal {
+        Refusal::not_yet(Cause::Backlog, blocks, Duration::ZERO)
+    }
+
+    /// The blocks that lack room or time, if that is the reason.
+    pub(crate) fn short_blocks(self) -> Option<Span> {
+        match self {
+            Refusal::Full(blocks) | Refusal::NotYet { blocks, .. } => Some(blocks),
+            Refusal::NotHeld | Refusal::Unknown => None,
+        }
+    }
+
+    /// Whether the peer lacks room that only the end of a session, or another holder, would bring.
+    pub(crate) fn is_full(self) -> bool {
+        matches!(self, Refusal::Full(_) | Refusal::NotYet { cause: Cause::Holders, .. })
+    }
 }
 
 /// A session that is stalled for lack of capacity. Peers admit no new sessions to its blocks while it waits.

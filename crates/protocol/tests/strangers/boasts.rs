@@ -272,7 +272,7 @@ fn a_peer_that_reports_a_mismatch_which_is_not_there_is_left() {
 
 #[test]
 fn a_peer_that_is_always_backlogged_is_left() {
-    is_left(|status| refuses(&status, Refusal::Backlogged));
+    is_left(|status| refuses(&status, Refusal::backlogged(BLOCKS)));
     is_left(|status| says(Status { computed: 0, queue_ms: u32::MAX, ..status }));
 }
 

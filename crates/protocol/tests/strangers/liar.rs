@@ -61,8 +61,12 @@ impl Lie {
         use Lie::*;
         let readers = [Readers::All, Readers::All, Readers::Client, Readers::Peers, Readers::Standbys];
         let readers = *readers.choose(rng).unwrap();
-        let refusals =
-            [Refusal::Full(Span::new(0, 8)), Refusal::Backlogged, Refusal::NotHeld, Refusal::Unknown];
+        let refusals = [
+            Refusal::Full(Span::new(0, 8)),
+            Refusal::backlogged(Span::new(0, 8)),
+            Refusal::NotHeld,
+            Refusal::Unknown,
+        ];
         let lies = [
             Forges(readers),
             Forges(readers),

@@ -132,7 +132,7 @@ fn one_that_starves_when_it_can_no_longer_be_refused_asks_as_a_repair() {
             Some(spec) if spec.class == Class::Repair => break,
             Some(spec) => {
                 let load = swarm.peers[0].peer.advert().load;
-                let message = Message::Refused { id: spec.id, reason: Refusal::Backlogged, load };
+                let message = Message::Refused { id: spec.id, reason: Refusal::backlogged(BLOCKS), load };
                 swarm.deliver(Envelope { from: PEER, to: CLIENT, message });
             }
             None => swarm.deliver(envelope),

@@ -39,7 +39,7 @@ fn a_peer_records_only_its_replica_s_boundaries_and_within_half_of_its_memory_fo
         assert_eq!(bench.record(10, recorded, tap), Err(Refusal::NotHeld));
     }
     let first = bench.record(CACHE / 4, &[1, 2, 4], None).unwrap();
-    assert_eq!(bench.record(CACHE / 4, &[1, 2], None), Err(Refusal::Backlogged));
+    assert_eq!(bench.record(CACHE / 4, &[1, 2], None), Err(Refusal::backlogged(BLOCKS)));
     bench.close(CLIENT, first.id);
     assert!(bench.record(CACHE / 4, &[1, 2], None).is_ok());
 }

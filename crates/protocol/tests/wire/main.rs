@@ -26,12 +26,18 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 fn every_message_has_its_golden_bytes() {
     use {Class::*, PeerState::*};
     let mut lines: Vec<_> = samples::messages().iter().map(|(name, it)| (*name, encode(it))).collect();
-    let refusals = [Refusal::Full(Span::new(1, 2)), Refusal::Backlogged, Refusal::NotHeld, Refusal::Unknown];
+    let refusals = [
+        Refusal::Full(Span::new(1, 2)),
+        Refusal::NotYet { cause: Cause::Elders, blocks: Span::new(1, 2), retry_ms: 300 },
+        Refusal::NotHeld,
+        Refusal::Unknown,
+    ];
     lines.extend([
         ("each Scope", encode(&[Scope::Home, Scope::Shard, Scope::Blocks(Span::new(1, 2))])),
         ("each PeerState", encode(&[Loading, Serving, Draining, Gone, Returning])),
         ("each Role", encode(&[Role::Active, Role::Standby])),
         ("each Class", encode(&[Decode, Repair, Prefill, Background])),
+        ("each Cause", encode(&[Cause::Backlog, Cause::Elders, Cause::Holders])),
         ("each Refusal", encode(&refusals)),
         ("a capability token", encode(&Secret([1; 16]).capability(NodeId([2; 32])))),
     ]);

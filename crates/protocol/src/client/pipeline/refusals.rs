@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::limits::BACKGROUND_RETRY;
 use crate::routing::holes;
-use crate::{NodeId, Refusal, Span, Time};
+use crate::{Cause, NodeId, Refusal, Span, Time};
 
 /// Beyond this many, the oldest is forgotten.
 const MOST_REFUSALS: usize = 256;
@@ -16,8 +16,18 @@ pub(super) struct Refusals {
     entries: Vec<Entry>,
     /// How often a peer has been full since the session last had a chain.
     full_count: u32,
+    /// The blocks that one last called full since then.
+    pub last_full: Option<Span>,
     /// The peers that have granted a replica and then lost it since the last token, once for each time.
     forgetful: Vec<NodeId>,
+}
+
+/// When some blocks may have room, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outlook {
+    Soon,
+    WithMoreHolders,
+    Full,
 }
 
 struct Entry {
@@ -31,11 +41,12 @@ struct Entry {
 impl Refusals {
     /// Notes that `peer` refused a replica of `span`, and is not to be asked for those blocks again for a while.
     pub fn add(&mut self, now: Time, peer: NodeId, span: Span, reason: Refusal, rest: Duration) {
-        let blocks = match reason {
-            Refusal::Unknown => return,
-            Refusal::Full(full) if full.overlaps(span) => full,
-            Refusal::Full(_) | Refusal::Backlogged | Refusal::NotHeld => span,
-        };
+        if reason == Refusal::Unknown {
+            return;
+        }
+        let blocks =
+            reason.short_blocks().filter(|it| it.overlaps(span)).map_or(span, |it| it.intersect(span));
+        self.last_full = if reason.is_full() { Some(blocks) } else { self.last_full };
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
         self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
@@ -67,7 +78,7 @@ impl Refusals {
     }
 
     pub fn on_chain(&mut self) {
-        self.full_count = 0;
+        (self.full_count, self.last_full) = (0, None);
     }
 
     /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.
@@ -89,7 +100,7 @@ impl Refusals {
     }
 
     pub fn full_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let is_full = move |it: &&Entry| it.until > now && matches!(it.reason, Refusal::Full(_));
+        let is_full = move |it: &&Entry| it.until > now && it.reason.is_full();
         self.entries.iter().filter(is_full).map(|it| it.peer)
     }
 
@@ -101,20 +112,19 @@ impl Refusals {
             .map(|it| it.peer)
     }
 
-    /// Whether a holder of some of `blocks` has said that it is full, and none that its trouble will soon pass.
-    pub fn are_full(&self, now: Time, blocks: Span) -> bool {
-        let reasons = || {
-            self.entries.iter().filter(|it| it.until > now && it.blocks.overlaps(blocks)).map(|it| it.reason)
+    /// The best that the holders of some of `blocks` have said, of those that have refused for lack of capacity.
+    pub fn outlook(&self, now: Time, blocks: Span) -> Option<Outlook> {
+        let outlook = |it: &Entry| match it.reason {
+            Refusal::NotYet { cause: Cause::Backlog | Cause::Elders, .. } => Some(Outlook::Soon),
+            Refusal::NotYet { cause: Cause::Holders, .. } => Some(Outlook::WithMoreHolders),
+            Refusal::Full(_) => Some(Outlook::Full),
+            Refusal::NotHeld | Refusal::Unknown => None,
         };
-        reasons().any(|reason| matches!(reason, Refusal::Full(_)))
-            && reasons().all(|reason| reason != Refusal::Backlogged)
-    }
-
-    /// Whether a holder of some of `blocks` has refused for lack of capacity.
-    pub fn lack_capacity(&self, now: Time, blocks: Span) -> bool {
         self.entries
             .iter()
-            .any(|it| it.until > now && it.blocks.overlaps(blocks) && it.reason != Refusal::NotHeld)
+            .filter(|it| it.until > now && it.blocks.overlaps(blocks))
+            .filter_map(outlook)
+            .min()
     }
 }
 
@@ -127,7 +137,7 @@ mod tests {
         let (mut refusals, peer, rest) = (Refusals::default(), NodeId([1; 32]), Duration::from_secs(1));
         refusals.add(Time::ZERO, peer, Span::new(0, 8), Refusal::Full(Span::new(0, 3)), rest);
         assert_eq!(refusals.open_parts(Time::ZERO, peer, Span::new(0, 8)), Some(vec![Span::new(3, 8)]));
-        assert!(refusals.are_full(Time::ZERO, Span::new(2, 4)));
+        assert_eq!(refusals.outlook(Time::ZERO, Span::new(2, 4)), Some(Outlook::Full));
         assert_eq!(refusals.open_parts(Time::ZERO + rest, peer, Span::new(0, 8)), None);
     }
 }

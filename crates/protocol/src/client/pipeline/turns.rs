@@ -100,8 +100,11 @@ mod tests {
         let parent = rig.replica(1).id;
         rig.next_turn(|_| true);
         rig.advance(Time::ZERO);
-        let refusal =
-            Message::Refused { id: rig.replica(1).id, reason: Refusal::Backlogged, load: Load::default() };
+        let refusal = Message::Refused {
+            id: rig.replica(1).id,
+            reason: Refusal::backlogged(ALL),
+            load: Load::default(),
+        };
         rig.pipeline.on_message(Time::ZERO, &mut rig.shared, &progress(), id(1), &refusal);
         let phases = [500, 5000].map(|ms| {
             rig.advance(at(ms));
