@@ -28,6 +28,7 @@ Read these first, in this order.
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [when-a-swarm-is-full](when-a-swarm-is-full.md) | a swarm fills as far as its copies and repairs allow; a verified prompt is timed by its slower chain |
 | [finding-a-route](finding-a-route.md) | newcomers kept choosing among old adverts, and now settle |
+| [refusals](refusals.md) | a refusal says why, which blocks and until when; one line on each peer |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |

@@ -16,8 +16,6 @@ pub(super) struct Refusals {
     entries: Vec<Entry>,
     /// How often a peer has been full since the session last had a chain.
     full_count: u32,
-    /// The blocks that one last called full since then.
-    pub last_full: Option<Span>,
     /// The peers that have granted a replica and then lost it since the last token, once for each time.
     forgetful: Vec<NodeId>,
 }
@@ -46,7 +44,6 @@ impl Refusals {
         }
         let blocks =
             reason.short_blocks().filter(|it| it.overlaps(span)).map_or(span, |it| it.intersect(span));
-        self.last_full = if reason.is_full() { Some(blocks) } else { self.last_full };
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
         self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
@@ -78,7 +75,7 @@ impl Refusals {
     }
 
     pub fn on_chain(&mut self) {
-        (self.full_count, self.last_full) = (0, None);
+        self.full_count = 0;
     }
 
     /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.
