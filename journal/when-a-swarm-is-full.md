@@ -1,6 +1,8 @@
 # A swarm is full when its repairs would be late
 
-**Decision.** A block's holders may fill their KV caches up to half of their room for copies and of what they can catch up in a repair's time. A swarm sells drafts, and keeps no room
+**Not fit to land:** in a crowd it breaks far more promises, as shown below.
+
+**The design.** A block's holders may fill their KV caches up to half of their room for copies and of what they can catch up in a repair's time. A swarm sells drafts, and keeps no room
 for replays, until it nears the sum of those limits. A verified prompt is timed by its slower chain.
 
 ## The problem
@@ -32,9 +34,11 @@ Simulated with the real transport, verified with drafts, on seed 31. Each is one
 | with no reserve for replays, and drafts always on sale | 1 | 0 | 291 / 313 | 5.3 | 10.9 |
 | **as it is now**, on seed 1, which had 21 and 69% | 4 | 0 | 299 / 352 | 9.9 | 15.1 |
 | sixth, unverified with no drafts, and 900 sessions for a minute, before | 1 | 85% | 350 / 461 | 4.0 | 11.9 |
-| with this estimate, but for the uplinks' part in copies | 6 | 72% | 365 / 461 | 10.0 | 18.8 |
+| as it is now | 6 | 72% | 365 / 461 | 10.0 | 18.8 |
+| the same on seeds 32 and 33, which were not run before | **94, 218** | 65%, 60% | 363 / 527, 380 / 558 | 35, 35 | 18.5, 19.7 |
 
-The last row is the cost. That crowd fills the uplinks, so the further sessions bring only 3% more tokens, and six waits came to just over 10 s.
+The last rows count against it. They were not traced. Probably the estimate takes a copy that has room for one that has been filled, and in a crowd whose uplinks are spent many are not.
+Left to try: have each peer advertise how many of its positions have no current copy, and count those as replays. The search's discount and the slower chain's forecast do not need this estimate, but were not measured without it.
 
 ## Why the agents' first tokens were late
 
@@ -51,7 +55,7 @@ turned down chain after chain as late, each time giving up more of its KV caches
 | and a follow-up may take all of the reserve | 8 | 13 | 2.1% | 5.2 | 122 | 11 |
 | and no newcomer displaces an awaited turn, and adverts count paused replicas | 6 | 8 | 0 | 5.4 | 127 | 10 |
 
-On seed 1 the code as it is has 12 late first tokens, 16 long waits and 11% refused, where there had been 10, 13 and about 18%. So this world is not mended. The last two rows were not kept. One takes the room for a loss in small swarms, the other lets retained KV cache refuse a session, and single runs differ by as much as they gain.
+On seeds 1, 2, 3 and 31 the code as it is breaks 29, 12, 26 and 22, where [earlier runs](bids.md) and the first row broke 24, 16, 24 and 20. It refuses 4% to 11%, where seeds 1 to 3 refused 17% to 19%. So this world is not mended. The last two rows were not kept. One takes the room for a loss in small swarms, the other lets retained KV cache refuse a session, and single runs differ by as much as they gain.
 Long waits rose, with half as many tokens again under way. What is left is not admission's: two chains and their standbys do not fit on the peers with fibre, a cold prompt needs 80 s behind cable where the
 scenario allows 90, and [a long context is uncovered while it is copied](bugs/copies-a-long-context-is-uncovered-while-it-is-copied.md).
 
