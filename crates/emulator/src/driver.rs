@@ -59,7 +59,11 @@ fn most_turns(kernel: &Kernel) -> usize {
     let is_product = || kernel.code.iter().any(|it| matches!(it.operation, Operation::Multiply(_)));
     match () {
         () if has_fault("cuts loops") && is_product() => 24,
-        () if has_fault("cuts attention") && kernel.name.starts_with("values") => 8,
+        () if has_fault("cuts attention")
+            && ["values", "attend"].iter().any(|it| kernel.name.starts_with(it)) =>
+        {
+            8
+        }
         () => usize::MAX,
     }
 }

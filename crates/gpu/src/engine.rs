@@ -10,6 +10,7 @@ use crate::pages::{Pool, SLAB_BYTES};
 use crate::pass::{Buffers, Pass, Scratch, Sizes};
 use crate::tables::{MOST_GATHERED_BYTES, MOST_SCORE_BYTES, Tables};
 use crate::tiling::Tiling;
+use relay_model::KvFormat;
 use relay_model::device::{Config, DeviceLane, LayerConfig};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -24,7 +25,8 @@ pub struct Engine {
     pub kernels: Arc<Kernels>,
     pub pool: Pool,
     config: Config,
-    geometry: Geometry,
+    pub format: KvFormat,
+    pub geometry: Geometry,
     /// For rows, and for attention. The lock also keeps two passes' launches apart.
     scratch: Mutex<[Scratch; 2]>,
 }
@@ -36,11 +38,11 @@ struct Share {
 }
 
 impl Engine {
-    pub fn new(kernels: Arc<Kernels>, config: Config) -> Engine {
+    pub fn new(kernels: Arc<Kernels>, config: Config, format: KvFormat) -> Engine {
         // Where attention is of another kind, only the head comes here.
-        let geometry = Geometry::of(&config.layers[0].attention).unwrap_or_default();
+        let geometry = Geometry::of(&config.layers[0].attention, format).unwrap_or_default();
         let pool = Pool::new(kernels.gpu.clone(), geometry.page_bytes());
-        Engine { kernels, pool, config, geometry, scratch: Mutex::default() }
+        Engine { kernels, pool, config, format, geometry, scratch: Mutex::default() }
     }
 
     /// The most memory that it takes, beside weights and the KV pages in use.
@@ -48,9 +50,11 @@ impl Engine {
         let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS, None);
         let [of_blocks, of_head] =
             [of_blocks, self.head_sizes(HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
-        let of_attention = MOST_SCORE_BYTES
-            + self.geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES)
-            + 2 * PASS_ROWS * self.geometry.attended_width() * size_of::<f32>();
+        let attended = self.geometry.attended_width() * size_of::<f32>();
+        let of_row =
+            attended + if self.geometry.has_integers { self.geometry.integer_row_bytes() } else { attended };
+        let of_attention =
+            MOST_SCORE_BYTES + self.geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES) + PASS_ROWS * of_row;
         Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
     }
 
@@ -164,7 +168,7 @@ impl Engine {
         layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
             Network::sizes(
                 layer.feed_forward,
-                Attention::sizes(&layer.attention, sizes, rows, width),
+                Attention::sizes(&layer.attention, self.format, sizes, rows, width),
                 rows,
                 width,
                 tiling,

@@ -91,9 +91,11 @@ impl Plan {
         let mut modules = BTreeSet::from([Module::Rows, Module::Floats]);
         modules.extend(Layout::of(self.shape.head).map(|layout| layout.module));
         for index in self.kinds().into_iter().map(usize::from) {
-            modules.insert(Module::Attention);
-            if matches!(self.shape.config.layers[index].attention.projection, Projection::Sparse(..)) {
-                modules.insert(Module::Sparse);
+            let geometry = Geometry::of(&self.shape.config.layers[index].attention, self.shape.kv_format);
+            let Geometry { has_integers, indexer, .. } = geometry.expect("it takes the block");
+            modules.insert(if has_integers { Module::Integers } else { Module::Attention });
+            if indexer.is_some() {
+                modules.extend([Module::Attention, Module::Sparse]);
             }
             modules.extend(self.shape.blocks[index].values().filter_map(|&it| Some(Layout::of(it)?.module)));
             if matches!(self.shape.config.layers[index].feed_forward, FeedForwardConfig::Experts(_)) {
@@ -196,11 +198,11 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
             &format!("an indexer that chooses {chosen} with {heads} heads of width {head_width}"),
         )?;
     }
-    require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
+    require(shape.kv_format.precision() == Precision::Half, "a 32-bit KV cache")?;
     let are_heads_usual = (16..=MOST_KEY_WIDTH).contains(&key_width) && heads <= MOST_HEADS;
     require(are_heads_usual, &format!("{heads} heads of width {key_width}"))?;
     require(
-        Geometry::of(attention) == Geometry::of(&layers[0].attention),
+        Geometry::of(attention, shape.kv_format) == Geometry::of(&layers[0].attention, shape.kv_format),
         "other heads than the first block's",
     )?;
     check_outputs(shape.config.width)?;

@@ -13,7 +13,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Head, Layer};
 pub use crate::error::DeviceError;
 pub use crate::page::{DeviceCache, Page};
-use crate::{Block, Cache, Checkpoint, Kernels, Model, ModelError, PAGE_POSITIONS, Part, Precision};
+use crate::{Block, Cache, Checkpoint, Kernels, KvFormat, Model, ModelError, PAGE_POSITIONS, Part};
 use relay_kernels::Format;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -63,6 +63,8 @@ pub struct DeviceMemory {
     pub free: u64,
     /// For the weights of the largest block that it takes.
     pub block: u64,
+    /// For one position of such a block's KV cache.
+    pub position: u64,
     /// For the head, which only the first has.
     pub head: u64,
     /// For a batch, at most.
@@ -86,17 +88,17 @@ pub type Formats = BTreeMap<String, Format>;
 pub struct Shape {
     /// Its parts and their sizes.
     pub config: Config,
-    /// Of its KV caches and activations.
-    pub precision: Precision,
+    /// Of its KV caches, which has the precision of its activations.
+    pub kv_format: KvFormat,
     /// For each block.
     pub blocks: Vec<Formats>,
     /// Of the head's matrix.
     pub head: Format,
 }
 
-/// A block of 16-bit precision on the CPU, for a device to be compared with.
-pub fn cpu_block(config: &Config, index: u16, source: &dyn Source) -> Block {
-    Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), Precision::Half, index, source))))
+/// The first block on the CPU, for a device to be compared with.
+pub fn cpu_block(config: &Config, format: KvFormat, source: &dyn Source) -> Block {
+    Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), format, 0, source))))
 }
 
 /// Likewise, what a head that is not tied makes of `rows`. A cap on logits is the CPU's to apply, afterwards.
@@ -159,7 +161,7 @@ impl Model {
         let (part, stem) = head_matrix(&manifest.config);
         Some(Shape {
             config: manifest.config.clone(),
-            precision: self.info().precision,
+            kv_format: self.kv_format(),
             blocks: (0..self.info().blocks).map(|index| formats(Part::Block(index))).collect(),
             head: formats(part)[&format!("{stem}.weight")],
         })

@@ -4,7 +4,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence};
+use crate::{Block, KvFormat, Lane, Model, ModelError, Part, Recurrence};
 use relay_kernels::Format;
 use std::time::{Duration, Instant};
 
@@ -48,8 +48,8 @@ impl CacheCost {
         }
     }
 
-    pub(crate) fn of_blocks(config: &Config, precision: Precision) -> impl Iterator<Item = CacheCost> {
-        config.layers.iter().map(move |layer| layer.attention.cache_cost(config.width, precision))
+    pub(crate) fn of_blocks(config: &Config, format: KvFormat) -> impl Iterator<Item = CacheCost> {
+        config.layers.iter().map(move |layer| layer.attention.cache_cost(config.width, format))
     }
 
     pub(crate) fn recurrence(self) -> Option<Recurrence> {
@@ -71,7 +71,7 @@ impl Footprint {
         self.block + self.all_caches(Footprint::useful_positions(context)) / self.caches.len() as u64
     }
 
-    /// The most that one position takes in a block that has keys and values. No other block runs on a device.
+    /// The most that one position takes in a block that has keys and values.
     pub fn position(&self) -> u64 {
         let bytes = |cost: &CacheCost| if let CacheCost::Position(bytes) = *cost { bytes } else { 0 };
         self.caches.iter().map(bytes).max().unwrap_or(0)
@@ -108,7 +108,7 @@ impl Model {
         let charged = |cost: CacheCost| {
             cost.recurrence().and(self.info().recurrence).map_or(cost, CacheCost::Recurrent)
         };
-        let caches = |config| CacheCost::of_blocks(config, self.info().precision).map(charged).collect();
+        let caches = |config| CacheCost::of_blocks(config, self.kv_format()).map(charged).collect();
         let activation = (self.info().width * size_of::<f32>()) as u64;
         match &self.origin {
             Origin::Hashed => {

@@ -3,7 +3,7 @@
 use super::geometry::Geometry;
 use super::{GroupedConfig, IndexerConfig, LatentConfig, RecurrentConfig, Rope, Tensor, Variation};
 use crate::CacheCost;
-use relay_kernels::{KvShape, Precision};
+use relay_kernels::{KvFormat, KvShape};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,22 +113,24 @@ impl AttentionConfig {
     }
 
     /// The memory that a session's cache takes.
-    pub fn cache_cost(&self, width: usize, precision: Precision) -> CacheCost {
+    pub fn cache_cost(&self, width: usize, format: KvFormat) -> CacheCost {
         match self.projection {
-            Projection::Recurrent(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
-            _ => CacheCost::Position(self.kv_shapes(precision).map(|it| it.position_bytes() as u64).sum()),
+            Projection::Recurrent(it) => {
+                CacheCost::Recurrent(it.recurrence(self.heads, width, format.precision()))
+            }
+            _ => CacheCost::Position(self.kv_shapes(format).map(|it| it.position_bytes() as u64).sum()),
         }
     }
 
-    /// Of each key-value head, and then of the indexer's keys.
-    pub(super) fn kv_shapes(&self, precision: Precision) -> impl Iterator<Item = KvShape> + use<> {
-        let geometry = self.geometry();
+    /// Of each key-value head, and then of the indexer's keys, which are always floats.
+    pub fn kv_shapes(&self, format: KvFormat) -> impl Iterator<Item = KvShape> + use<> {
+        let (geometry, precision) = (self.geometry(), format.precision());
         let of_indexer = match self.projection {
             Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
             Projection::Varied(_, Variation::Indexer(indexer)) => Some(indexer.kv_shape(precision)),
             _ => None,
         };
-        std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)
+        std::iter::repeat_n(geometry.kv_shape(format), geometry.kv_heads).chain(of_indexer)
     }
 
     /// Of all heads' values together.

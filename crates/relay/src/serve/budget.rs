@@ -69,8 +69,7 @@ impl Budget {
     }
 
     fn room_on(&self, gpu: &DeviceMemory, positions: u32) -> u16 {
-        let blocks =
-            gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, &self.footprint, positions);
+        let blocks = gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, positions);
         blocks.min(self.blocks.into()) as u16
     }
 
@@ -80,8 +79,8 @@ impl Budget {
         let (blocks, first) = (length(holding).min(*blocks), &each[0]);
         let room: usize = each.iter().map(|gpu| usize::from(self.room_on(gpu, positions))).sum();
         // No block lies across two GPUs, so nearly one's worth may go unused on each but the last.
-        let unused = (each.len() as u64 - 1) * with_cache(first, &self.footprint, positions);
-        let needed = device_memory(each, &self.footprint, blocks, positions) + unused;
+        let unused = (each.len() as u64 - 1) * with_cache(first, positions);
+        let needed = device_memory(each, blocks, positions) + unused;
         (room < blocks.into() || first.free < first.head + first.working)
             .then(|| [needed, each.iter().map(|gpu| gpu.free).sum()])
     }
@@ -143,14 +142,14 @@ fn cache_memory(footprint: &Footprint, holding: Holding, positions: u32) -> u64 
 }
 
 /// The most that so many blocks will take of these GPUs together, with their KV caches, the head and a batch.
-pub fn device_memory(gpus: &[DeviceMemory], footprint: &Footprint, blocks: u16, positions: u32) -> u64 {
-    u64::from(blocks) * with_cache(&gpus[0], footprint, positions)
+pub fn device_memory(gpus: &[DeviceMemory], blocks: u16, positions: u32) -> u64 {
+    u64::from(blocks) * with_cache(&gpus[0], positions)
         + gpus.iter().map(|gpu| gpu.head + gpu.working).sum::<u64>()
 }
 
 /// What one block takes of a GPU.
-fn with_cache(gpu: &DeviceMemory, footprint: &Footprint, positions: u32) -> u64 {
-    gpu.block + allocated_positions(positions) * footprint.position()
+fn with_cache(gpu: &DeviceMemory, positions: u32) -> u64 {
+    gpu.block + allocated_positions(positions) * gpu.position
 }
 
 pub fn length(holding: Holding) -> u16 {
@@ -208,6 +207,7 @@ mod tests {
         let each = gigabytes.iter().enumerate().map(|(index, &gigabytes)| DeviceMemory {
             free: ByteSize::gb(gigabytes).0,
             block: 500_000_000,
+            position: 4096,
             head: if index == 0 { 900_000_000 } else { 0 },
             working: 600_000_000,
         });

@@ -24,7 +24,7 @@ impl Offer {
         let (PeerOptions { holding, cache_positions, measured, .. }, model) = (options, &options.node.model);
         let (footprint, blocks) = (model.footprint(), model.info().blocks);
         let memory_bytes = match model.device() {
-            Some(device) => device_memory(&device.memory(), &footprint, length(*holding), *cache_positions),
+            Some(device) => device_memory(&device.memory(), length(*holding), *cache_positions),
             None => memory(&footprint, blocks, *holding, *cache_positions),
         };
         let device = model.device_name().into();

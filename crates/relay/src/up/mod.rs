@@ -136,8 +136,7 @@ impl Args {
         let (peers, given) = (self.peers, self.capacity.cache_positions);
         let largest_cache = |device: &dyn Device| {
             let needs = device.memory()[0];
-            let each =
-                |positions| PROCESS_BYTES + device_memory(&[needs], &model.footprint(), span, positions);
+            let each = |positions| PROCESS_BYTES + device_memory(&[needs], span, positions);
             let mut choices = given.map_or(LEAST_POSITIONS..=MOST_POSITIONS, |given| given..=given);
             choices.rfind(|&positions| u64::from(peers) * each(positions) <= needs.free).ok_or_else(|| {
                 let (peers, free) = (count(peers, "peer"), ByteSize(needs.free).display().si());
