@@ -88,7 +88,7 @@ def write(path: Path, folder: Path, config: dict, tensors: Tensors) -> None:
 
 def our_states(relay: str, model: Path, ids: list[int], config: dict) -> torch.Tensor:
     """What the head is given."""
-    question = {"prompt": ids, "max_tokens": 1, "hidden_states": [config["num_hidden_layers"] - 1]}
+    question = {"prompt": ids, "max_tokens": 0, "hidden_states": [config["num_hidden_layers"] - 1]}
     answer = subprocess.check_output([relay, "reference", "--device", "cpu", "--model", model], input=json.dumps(question).encode())
     return torch.tensor(json.loads(answer)["hidden_states"][0])
 

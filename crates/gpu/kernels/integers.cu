@@ -128,7 +128,9 @@ FN void round_part(RoundArgs a, int part, int first, int slices) {
     int slice = first + THREAD / 8, eighth = THREAD % 8;
     u32 high[2] = {0, 0}, low[2] = {0, 0};
     FOR(i, 8) {
-        int n = __float2int_rn(staged[slice * 64 + eighth * 8 + i] * factor);
+        float scaled = staged[slice * 64 + eighth * 8 + i] * factor;
+        int n = __float2int_rn(scaled);
+        if (are_in_keys(h) && !is_query && part == 0 && (n & 15) == 8 && (float)n > scaled) n--;
         if (is_value) ((u8*)(page + (key_slices(h) * KEY_VECTORS + slice * VALUE_VECTORS + i * 32 + eighth * 4 + slot / 2 % 4)))[slot / 8 * 2 + slot % 2] = (u8)n;
         n += is_query ? 0 : 8;
         high[i / 4] |= (u32)(n >> 4 & 255) << (i % 4 * 8);

@@ -246,8 +246,8 @@ fn attend(cache: &KvCache, attention: Attention<'_>, queries: &[f32]) -> Vec<u32
 
 #[test]
 fn attention_is_a_softmax_over_the_window_and_the_sink() {
-    // Values reach 2, and are rounded to 8 bits after a turn that may make the largest several times larger.
-    for (format, tolerance) in FORMATS.into_iter().zip([1e-5, 1e-5, 0.025]) {
+    // Rounding these values to 8 bits has a deviation of about 0.008, which averages out over the positions.
+    for (format, of_one_value) in FORMATS.into_iter().zip([0.0, 0.0, 0.04]) {
         let plain = |width| KvShape::new(width, format);
         for (heads, shape, window, has_sinks) in [
             (4, plain(8), None, false),
@@ -264,11 +264,13 @@ fn attention_is_a_softmax_over_the_window_and_the_sink() {
             let cache = cache_of(shape, &entries);
             for end in [1usize, 2, 16, 17, 63, 64, 65, 134, 512, 513, 1100] {
                 let seen = &entries[end.saturating_sub(window.unwrap_or(end))..end];
-                let mut expected = Vec::new();
+                let (mut expected, mut tolerance) = (Vec::new(), 1e-5f64);
                 for (head, query) in queries.chunks(shape.key_width).enumerate() {
                     let weights = Vec::from_iter(seen.iter().map(|(key, _)| (dot(query, key) * 0.2).exp()));
                     let sink = sinks.get(head).map_or(0.0, |&sink| f64::from(sink).exp());
                     let total = sink + weights.iter().sum::<f64>();
+                    tolerance = tolerance
+                        .max(of_one_value * weights.iter().map(|w| w * w).sum::<f64>().sqrt() / total);
                     expected.extend((0..shape.value_width).map(|at| {
                         let terms = seen.iter().zip(&weights).map(|((_, value), w)| w * f64::from(value[at]));
                         terms.sum::<f64>() / total
@@ -382,4 +384,22 @@ fn large_dimensions_of_integer_keys_do_not_drown_the_others() {
     for (found, known) in result(KvFormat::Integers).into_iter().zip(result(Precision::Full.into())) {
         assert!((f32::from_bits(found) - f32::from_bits(known)).abs() < 0.02);
     }
+}
+
+#[test]
+fn values_that_are_in_integer_keys_are_rounded_without_a_bias() {
+    let mut cache = KvCache::new(KvShape {
+        key_width: 512,
+        value_width: 512,
+        value_is_in_key: true,
+        format: KvFormat::Integers,
+    });
+    for position in 0..2000 {
+        let key = values(position / 2, 512);
+        cache.push(&Vec::from_iter(key.iter().map(|x| if position % 2 == 0 { *x } else { -x })), &[]);
+    }
+    let means =
+        attend(&cache, Attention { position: 1999, scale: 0.0, window: None, sinks: &[] }, &[0.0; 512]);
+    // Turning back gathers a common bias into one dimension, where rounding all ties upwards would leave 0.02.
+    assert!(means.into_iter().all(|mean| f32::from_bits(mean).abs() < 1e-3));
 }

@@ -10,7 +10,7 @@ use relay_kernels::{Format, KvFormat, Linear, Precision, Rows};
 
 const LAYER_ANSWER: &str = "a025c805d85780b3";
 const HALF_LAYER_ANSWER: &str = "a5650c573eb5be31";
-const INTEGER_LAYER_ANSWER: &str = "0000000000000000";
+const INTEGER_LAYER_ANSWER: &str = "c6e0f36a499e1d69";
 const FORMATS_ANSWER: &str = "5f5210095dd401a1";
 /// More than a page of the cache.
 const POSITIONS: usize = 80;

@@ -16,7 +16,7 @@ use crate::linear::products;
 use crate::{Attention, Kernels, KvCache, KvShape, ReadAhead};
 use fearless_simd::{dispatch, f32x16, i16x32, i32x16, prelude::*, u32x16};
 use page::{KEY_STRIPS, Page, Strip, VALUE_STRIPS, values_of_keys};
-use rounding::{LEAST_PEAK, MOST_KEY, MOST_VALUE, Rounder, SLICE, pair, turn, turned_together};
+use rounding::{LEAST_PEAK, MOST_KEY, MOST_VALUE, Role, Rounder, SLICE, pair, turn, turned_together};
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
@@ -105,7 +105,7 @@ impl Scratch {
         dispatch!(kernels.0, simd => for (head, query) in queries.chunks_exact(shape.key_width).enumerate() {
             let (mut scales, mut columns) = ([0.0; 2], self.queries[head / HEADS_TOGETHER * strips..].iter_mut());
             for (part, of_part) in shape.key_parts().zip(&mut scales) {
-                let (integers, step) = rounder.round(simd, &query[part], MOST_KEY);
+                let (integers, step) = rounder.round(simd, &query[part], Role::Key);
                 *of_part = step * (scale * LOG2_E) / turned_together(integers.len() / SLICE) as f32;
                 for (&two, column) in integers.as_chunks().0.iter().zip(&mut columns) {
                     column[head % HEADS_TOGETHER] = pair(two);

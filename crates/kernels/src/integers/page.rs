@@ -3,7 +3,7 @@
 //! A *strip* is four lines with a word for each position. A page has a strip for each two dimensions of the keys, two strips of
 //! scales, and then the values as bytes, `[slice][position % 16][dimension % 64][position / 16]`.
 
-use super::rounding::{MOST_KEY, MOST_VALUE, MOST_WIDTH, Rounder, SLICE, pair};
+use super::rounding::{MOST_WIDTH, Role, Rounder, SLICE, pair};
 use crate::kv_cache::{PAGE_POSITIONS, PAGE_VECTORS};
 use crate::line::{LANES, Line};
 use crate::{Kernels, KvCache, KvShape};
@@ -68,14 +68,15 @@ pub fn put(kernels: Kernels, shape: KvShape, page: &mut [Line], slot: usize, key
     let (mut rounder, mut keys) = (Rounder::new(), keys.iter_mut());
     dispatch!(kernels.0, simd => {
         for (part, scales) in shape.key_parts().zip(&mut *scales) {
-            let (integers, scale) = rounder.round(simd, &key[part], MOST_KEY);
+            let role = if shape.value_is_in_key && part.start == 0 { Role::Both } else { Role::Key };
+            let (integers, scale) = rounder.round(simd, &key[part], role);
             *word_mut(scales, slot) = scale.to_bits();
             for (&two, strip) in integers.as_chunks().0.iter().zip(&mut keys) {
                 *word_mut(strip, slot) = pair(two);
             }
         }
         if !shape.value_is_in_key {
-            let (integers, scale) = rounder.round(simd, value, MOST_VALUE);
+            let (integers, scale) = rounder.round(simd, value, Role::Value);
             *word_mut(&mut scales[1], slot) = scale.to_bits();
             set_value(values, slot, |dimension| integers[dimension] as u8);
         }

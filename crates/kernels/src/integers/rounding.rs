@@ -50,6 +50,17 @@ pub fn turn<S: Simd>(simd: S, lines: &mut [Line]) {
     }
 }
 
+/// What a vector is rounded as.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// Or a query.
+    Key,
+    Value,
+    /// A key whose top eight bits, to the nearest and ties upwards, are the value. So it is never rounded up to such a tie, which
+    /// would make all values a little too large.
+    Both,
+}
+
 /// Room to round one vector after another.
 pub struct Rounder {
     lines: [Line; MOST_WIDTH / LANES],
@@ -62,9 +73,10 @@ impl Rounder {
         Rounder { lines: Default::default(), integers: [0; _] }
     }
 
-    /// Turns `floats`, and gives whole slices of integers up to `most`, and what 1 stands for.
+    /// Turns `floats`, and gives whole slices of integers, and what 1 stands for.
     #[inline(always)]
-    pub fn round<S: Simd>(&mut self, simd: S, floats: &[f32], most: f32) -> (&[i32], f32) {
+    pub fn round<S: Simd>(&mut self, simd: S, floats: &[f32], role: Role) -> (&[i32], f32) {
+        let most = if role == Role::Value { MOST_VALUE } else { MOST_KEY };
         let width = floats.len().next_multiple_of(SLICE);
         let lines = &mut self.lines[..width / LANES];
         lines[floats.len() / LANES..].fill(Line::default());
@@ -78,7 +90,13 @@ impl Rounder {
         }
         let peak = peaks.reduce_max();
         for (line, integers) in lines.iter().zip(self.integers.as_chunks_mut().0) {
-            (line.load(simd) * (most / peak)).round_ties_even().to_int::<i32x16<S>>().store_array(integers);
+            let scaled = line.load(simd) * (most / peak);
+            let nearest = scaled.round_ties_even();
+            let mut rounded: i32x16<S> = nearest.to_int();
+            if role == Role::Both {
+                rounded = ((rounded & 15).simd_eq(8) & scaled.simd_lt(nearest)).select(rounded - 1, rounded);
+            }
+            rounded.store_array(integers);
         }
         (&self.integers[..width], peak / most)
     }

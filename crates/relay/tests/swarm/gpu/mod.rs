@@ -148,8 +148,11 @@ fn a_gpu_that_differs_in_one_bit_never_serves() {
 
 #[test]
 fn a_gpu_that_flushes_subnormals_never_serves() {
-    let machine = Machine::with(&models::llama());
-    for fault in ["flushes floats", "flushes halves"] {
+    let [in_integers, in_floats] = [&models::llama(), &models::llama_in_floats()].map(Machine::with);
+    // Only attention in floats makes any half floats.
+    for (machine, fault) in
+        [(&in_integers, "flushes floats"), (&in_floats, "flushes floats"), (&in_floats, "flushes halves")]
+    {
         machine.suffer(fault);
         machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong"]);
     }
@@ -174,10 +177,13 @@ fn a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model() {
 
 #[test]
 fn a_gpu_that_attends_wrongly_only_to_long_contexts_never_serves() {
-    let machine = Machine::with(&models::llama());
-    machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
-    machine.suffer("cuts attention");
-    machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong", "a long context"]);
+    for machine in [&models::llama(), &models::llama_in_floats()].map(Machine::with) {
+        machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+        machine.suffer("cuts attention");
+        machine
+            .reference("--device cuda", ONE_TOKEN)
+            .expect_error(1, &["arithmetic is wrong", "a long context"]);
+    }
 }
 
 #[test]
