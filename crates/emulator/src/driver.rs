@@ -9,6 +9,8 @@ use std::ffi::{CStr, c_char};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::{env, fs, ptr, slice};
 
+const IS_INTEGRATED: i32 = 18;
+
 const INVALID_VALUE: i32 = 1;
 const OUT_OF_MEMORY: i32 = 2;
 const NO_DEVICE: i32 = 100;
@@ -124,8 +126,9 @@ calls! {
     }
 
     // Only the major compute capability is asked for.
-    fn cuDeviceGetAttribute(value: *mut i32, _attribute: i32, _device: i32) -> Status {
-        *value = 8;
+    fn cuDeviceGetAttribute(value: *mut i32, attribute: i32, _device: i32) -> Status {
+        // The only other that is asked for is the major capability.
+        *value = if attribute == IS_INTEGRATED { has_fault("integrated").into() } else { 8 };
         Ok(())
     }
 
@@ -156,6 +159,9 @@ calls! {
 
     fn cuMemGetInfo_v2(free: *mut usize, total: *mut usize) -> Status {
         (*free, *total) = (capacity() - memory().used, capacity());
+        if has_fault("integrated") {
+            *free = 0;
+        }
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use crate::block::{Block, Head};
 use crate::engine::Engine;
 use crate::kernels::Kernels;
 use crate::{Gpu, Plan, Result, known_answer};
+use relay_model::Part;
 use relay_model::device::{Device, DeviceLane, DeviceMemory, DeviceWeights, Source};
-use relay_model::{PAGE_POSITIONS, Part};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,11 +51,7 @@ impl Device for Backend {
     }
 
     fn memory(&self) -> Vec<DeviceMemory> {
-        let position = self.engine.geometry.page_bytes() / PAGE_POSITIONS as usize;
-        let [block, position, head, working] =
-            [self.plan.block_bytes(), position, self.plan.head_bytes(), self.engine.working_bytes()]
-                .map(|bytes| bytes as u64);
-        vec![DeviceMemory { free: self.free_bytes, block, position, head, working }]
+        vec![DeviceMemory { is_shared: self.gpu().0.shares_memory(), ..self.plan.memory(self.free_bytes) }]
     }
 
     fn call_cost(&self) -> Duration {

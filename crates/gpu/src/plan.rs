@@ -1,16 +1,17 @@
 //! Which parts of a model a GPU can compute, and why not the rest.
 
+use crate::engine::{geometry_of, working_bytes};
 use crate::geometry::Geometry;
 use crate::kernels::Module;
 use crate::pack::Layout;
 use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
-use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig, HeadNorms,
-    IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Shape, Shared, Style, Tensor,
-    Updates, Variation,
+    Activation, AttentionConfig, Config, DeviceMemory, ExpertsConfig, FeedForwardConfig, Formats,
+    GroupedConfig, HeadNorms, IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig,
+    Shape, Shared, Style, Tensor, Updates, Variation,
 };
+use relay_model::{PAGE_POSITIONS, Part};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// As in kernels/pages.h and kernels/experts.cu.
@@ -105,8 +106,17 @@ impl Plan {
         modules
     }
 
+    /// What the model needs of a GPU that has so many bytes `free`.
+    pub fn memory(&self, free: u64) -> DeviceMemory {
+        let Shape { config, kv_format, .. } = &self.shape;
+        let position = geometry_of(config, *kv_format).page_bytes() / PAGE_POSITIONS as usize;
+        let needs = [self.block_bytes(), position, self.head_bytes(), working_bytes(config, *kv_format)];
+        let [block, position, head, working] = needs.map(|bytes| bytes as u64);
+        DeviceMemory { free, is_shared: false, block, position, head, working }
+    }
+
     /// What the largest block that it takes needs of a GPU's memory.
-    pub(crate) fn block_bytes(&self) -> usize {
+    fn block_bytes(&self) -> usize {
         let of_block = |index: u16| {
             let formats = &self.shape.blocks[usize::from(index)];
             let bytes = |tensor: &Tensor| match formats.get(&tensor.name) {
@@ -131,7 +141,7 @@ impl Plan {
         self.kinds().into_iter().map(of_block).max().unwrap_or(0)
     }
 
-    pub(crate) fn head_bytes(&self) -> usize {
+    fn head_bytes(&self) -> usize {
         let Config { vocabulary, width, .. } = self.shape.config;
         matrix_bytes(&Tensor::matrix("output", &[vocabulary, width]), self.shape.head)
     }

@@ -33,8 +33,9 @@ pub trait Device: Debug + Send + Sync {
     /// What each of its GPUs has, and what the model needs of it. There is at least one.
     fn memory(&self) -> Vec<DeviceMemory>;
 
-    /// Tells it, before any block is loaded, how many each of its GPUs has `room` for. Otherwise the first gets all.
-    fn spread(&self, _room: &[u16]) {}
+    /// Tells it, before any block is loaded, how many blocks of a span each of its GPUs has `room` for, and how many more it is
+    /// to leave to the CPU. It no longer [takes](Self::takes) those. Otherwise the first GPU gets all.
+    fn spread(&self, _room: &[u16], _on_cpu: u16) {}
 
     /// What one more call of [`forward`](Self::forward) costs, beside its arithmetic.
     fn call_cost(&self) -> Duration;
@@ -61,6 +62,8 @@ pub type DeviceWeights = Box<dyn Any + Send + Sync>;
 pub struct DeviceMemory {
     /// Before any weights were loaded.
     pub free: u64,
+    /// Whether it is the machine's own. `free` then leaves out the system's cache of files, which would give way.
+    pub is_shared: bool,
     /// For the weights of the largest block that it takes.
     pub block: u64,
     /// For one position of such a block's KV cache.

@@ -219,7 +219,20 @@ fn the_span_follows_the_memory_of_the_gpu() {
     let (device, span, _) = offer("", bytes);
     assert_eq!((&device[..], span), (GPU, 2));
     assert_eq!(offer(&format!("--memory {}", bytes - 1), 1 << 30).1, 2);
-    assert_eq!(offer("--span 3", bytes).0, "CPU");
+    assert_eq!(offer("--span 3", 1 << 20).0, "CPU");
+}
+
+#[test]
+fn a_gpu_that_shares_the_machine_s_memory_is_not_held_to_what_it_calls_free() {
+    let machine = Machine::with(&models::llama());
+    machine.suffer("integrated");
+    let offer = |memory: u64| machine.offer(&format!("--cache-positions 65536 --memory {memory}"), 1 << 30).0;
+    let whole = offer(1 << 30);
+    assert!(whole["device"] == GPU && whole["span"] == 3, "{whole}");
+    assert_eq!(offer(whole["memory_bytes"].as_u64().unwrap() - 1)["span"], 2);
+    let mut reference = machine.reference("--device cuda", ONE_TOKEN);
+    reference.expect_exit(0);
+    expect_said(&reference, "span blocks=3");
 }
 
 #[test]
