@@ -11,6 +11,12 @@ fn values(seed: u32, count: usize) -> Vec<f32> {
     (0..count as u32).map(|index| hash(index) as f32 / (1 << 30) as f32 - 2.0).collect()
 }
 
+/// The same, without a pattern that a Hadamard turn would find.
+fn noise(seed: u32, count: usize) -> Vec<f32> {
+    let mix = |bits: u32| (bits ^ bits >> 15).wrapping_mul(0x9e37_79b9);
+    (0..count as u32).map(|index| mix(mix(mix(seed << 16 | index))) as f32 / (1 << 30) as f32 - 2.0).collect()
+}
+
 /// Runs `kernel` on every instruction set: all must give the same bits, close to `expected`.
 #[track_caller]
 fn check(expected: &[f64], tolerance: impl Fn(f64) -> f64, kernel: impl Fn(Kernels, &mut [f32])) {
@@ -224,7 +230,7 @@ const FORMATS: [KvFormat; 3] =
 
 /// A key and a value for each of 1,100 positions, which 16 bits hold exactly.
 fn entries(shape: KvShape) -> Vec<(Vec<f32>, Vec<f32>)> {
-    let halves = |seed, count| Vec::from_iter(values(seed, count).iter().map(|&x| f16::from_f32(x).to_f32()));
+    let halves = |seed, count| Vec::from_iter(noise(seed, count).iter().map(|&x| f16::from_f32(x).to_f32()));
     let entry = |position: u32| {
         let value_seed = if shape.value_is_in_key { 7 } else { 1000 };
         (halves(7 + position, shape.key_width), halves(value_seed + position, shape.value_width))
@@ -374,11 +380,11 @@ fn large_dimensions_of_integer_keys_do_not_drown_the_others() {
             KvCache::new(KvShape { key_width: 136, value_width: 128, value_is_in_key: true, format });
         for position in 0..100 {
             cache.push(
-                &Vec::from_iter(values(position, 136).iter().enumerate().map(|(at, x)| x * factor(at))),
+                &Vec::from_iter(noise(position, 136).iter().enumerate().map(|(at, x)| x * factor(at))),
                 &[],
             );
         }
-        let query = Vec::from_iter(values(500, 136).iter().enumerate().map(|(at, x)| x / factor(at)));
+        let query = Vec::from_iter(noise(500, 136).iter().enumerate().map(|(at, x)| x / factor(at)));
         attend(&cache, Attention { position: 99, scale: 0.1, window: None, sinks: &[] }, &query)
     };
     for (found, known) in result(KvFormat::Integers).into_iter().zip(result(Precision::Full.into())) {
@@ -395,7 +401,7 @@ fn values_that_are_in_integer_keys_are_rounded_without_a_bias() {
         format: KvFormat::Integers,
     });
     for position in 0..2000 {
-        let key = values(position / 2, 512);
+        let key = noise(position / 2, 512);
         cache.push(&Vec::from_iter(key.iter().map(|x| if position % 2 == 0 { *x } else { -x })), &[]);
     }
     let means =
