@@ -30,7 +30,7 @@ impl Geometry {
             | Projection::Sparse(LatentConfig { latent_width, rotary_width, .. }, _) => {
                 (1, 0, latent_width + rotary_width, latent_width)
             }
-            Projection::Gated(_) | Projection::Recurrent(_) | Projection::Varied(..) => return None,
+            _ => return None,
         };
         let indexer = if let Projection::Sparse(_, indexer) = projection { Some(indexer) } else { None };
         let has_integers = config.kv_shapes(format).any(|shape| shape.format == KvFormat::Integers);

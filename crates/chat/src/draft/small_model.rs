@@ -4,7 +4,7 @@ use super::Draft;
 use super::shelf::{Read, Shelf};
 use crate::gumbel::Noise;
 use crate::sandbox::lock;
-use crate::{Blocks, CacheRoom, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane, last_that};
+use crate::{Blocks, History, Model, ModelError, PAGE_POSITIONS, Sampling, SpanLane, last_that};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{Arc, Mutex};
 
@@ -41,7 +41,7 @@ impl SmallModel {
         let footprint = model.footprint();
         let capacity =
             last_that(0..=u32::MAX, |it| footprint.all_caches(it) <= MOST_CACHE_BYTES).unwrap_or(0);
-        let shelf = Mutex::new(Shelf::new(CacheRoom { capacity, recurrence: model.info().recurrence }));
+        let shelf = Mutex::new(Shelf::new(model.info().cache_room(capacity)));
         let model = Arc::new(model);
         let mut blocks = Blocks::new(model.clone());
         blocks.hold(0..model.info().blocks)?;
@@ -59,11 +59,8 @@ impl SmallModel {
     /// The last block's outputs for `tokens`, which follow those in `read`.
     fn forward(&self, read: &mut Read, tokens: &[u32]) -> Result<Vec<f32>, ModelError> {
         let info = self.model.info();
-        let mut rows = vec![0.0; tokens.len() * info.width];
-        for (&token, row) in tokens.iter().zip(rows.chunks_exact_mut(info.width)) {
-            // Only the padding of a larger head has a higher id.
-            self.model.embed(token.min(info.vocabulary - 1), row);
-        }
+        // Only the padding of a larger head has a higher id.
+        let mut rows = self.model.embed_all(tokens.iter().map(|&token| token.min(info.vocabulary - 1)));
         self.blocks.forward(&mut [SpanLane {
             blocks: 0..info.blocks,
             caches: &mut read.caches,

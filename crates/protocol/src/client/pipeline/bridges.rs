@@ -108,11 +108,12 @@ impl Pipeline {
         rows: &Rows,
     ) -> bool {
         let is_current = self.replicas.get(source).is_some_and(|it| it.copy_serial == serial);
+        let length = self.replicas.get(source).map_or(0, |it| shared.config.model.row(it.span.end).len());
         let is_shaped = rows.count() > 0
             && rows.drafts == 0
             && rows.start < progress.length() + progress.window
             && rows.end() <= self.outputs().limit()
-            && rows.values.len() == rows.prefixes.len() * shared.config.model.width;
+            && rows.values.len() == rows.prefixes.len() * length;
         let reader = self.replicas.iter_mut().find(|it| it.bridge_from(source).is_some());
         let Some(Replica { bridge: Some(bridge), span, .. }) = reader else { return false };
         let is_beyond_log = self.flow.end(span.start).is_none_or(|end| end < rows.start);
@@ -184,7 +185,7 @@ mod tests {
         fn send_awaited_row(&mut self) {
             let model = &self.shared.config.model;
             let mut log = ActivationLog::new(model, FRONT.end, 0..LENGTH);
-            (0..LENGTH).for_each(|_| log.push(0, &vec![0.0; model.width]));
+            (0..LENGTH).for_each(|_| log.push(crate::RunningHash::ZERO, &vec![0.0; model.width]));
             let (from, serial) = (self.replica(1).id, self.replica(1).copy_serial);
             let (rows, spent) = (log.rows(LENGTH - 1, 1), Spent::default());
             let message = Message::Outputs { from, serial, rows, is_forwarded: false, spent };
