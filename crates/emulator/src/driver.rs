@@ -59,13 +59,10 @@ fn miscompile(ptx: &str) -> String {
 /// Some software drivers end a loop after so many turns. This one does so where only long rows or long contexts come that far.
 fn most_turns(kernel: &Kernel) -> usize {
     let is_product = || kernel.code.iter().any(|it| matches!(it.operation, Operation::Multiply(_)));
+    let attends = ["values", "attend"].iter().any(|it| kernel.name.starts_with(it));
     match () {
-        () if has_fault("cuts loops") && is_product() => 24,
-        () if has_fault("cuts attention")
-            && ["values", "attend"].iter().any(|it| kernel.name.starts_with(it)) =>
-        {
-            8
-        }
+        () if has_fault("cuts loops") && is_product() && !attends => 24,
+        () if has_fault("cuts attention") && attends => 8,
         () => usize::MAX,
     }
 }

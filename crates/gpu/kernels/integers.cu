@@ -191,6 +191,8 @@ FN bool sees(IntegerArgs a, Query query, int position) { return (u32)(query.posi
 
 #include "attend.h"
 
+static const int SHARES_TOGETHER = 8;
+
 // Merges a query's shares in order, and turns the result back. The grid is [rows][heads].
 KERNEL(finish, 128, IntegerArgs) {
     Shared row = a.rows[BLOCK_X];
@@ -204,11 +206,20 @@ KERNEL(finish, 128, IntegerArgs) {
     UNROLL(1) for (int d = THREAD; d < width; d += 128) {
         float sum = 0.0f;
         all = softmax_of(LOWEST, 0.0f);
-        UNROLL(8) for (int share = first; share <= last; share++) {
-            float* result = results + share * result_floats(a.h);
-            Merged it = merged(all, softmax_of(load(result + width), load(result + (width + 1))));
-            sum = fmaf(load(result + d), it.added, sum * it.kept);
-            all = it.both;
+        // Left to itself, the compiler waits for each share before it reads the next.
+        UNROLL(1) for (int share = first; share <= last; share += SHARES_TOGETHER) {
+            float terms[SHARES_TOGETHER];
+            Softmax softmaxes[SHARES_TOGETHER];
+            FOR(i, SHARES_TOGETHER) if (share + i <= last) {
+                float* result = results + (share + i) * result_floats(a.h);
+                terms[i] = load(result + d);
+                softmaxes[i] = softmax_of(load(result + width), load(result + (width + 1)));
+            }
+            FOR(i, SHARES_TOGETHER) if (share + i <= last) {
+                Merged it = merged(all, softmaxes[i]);
+                sum = fmaf(terms[i], it.added, sum * it.kept);
+                all = it.both;
+            }
         }
         staged[d] = sum;
     }
