@@ -67,7 +67,7 @@ So a token at a short context is up to 6% slower. Attention's kernels alone, eac
 
 That rate needs `wgmma`, which RTX cards lack, and the softmax's arithmetic [does not overlap](gpu-latency.md#what-failed) with `mma.sync`. The latent's kernel reads each page anew
 for every 16 queries, which is 45 GB from the second-level cache for that prompt. Tasks of 32 queries should halve that, and are not built.
-MERGING
+Merging waited for each segment in turn. It now reads eight at once, which has not been timed.
 
 A whole Qwen3-30B-A3B through a gateway, once each. The later build was a debug build at level 2, which only the host's share feels.
 
@@ -97,4 +97,5 @@ The prototype's 0.55 for 128 had weights of 8 bits. The machine was too busy for
 - **The top bits of a rounded key were a biased value.** Ties went upwards, by 1/32 of a step on average. That is nothing in each dimension, but turning back gathers it into one, where it was 2% of a
   deviation and did not average out. A latent is now never rounded up to a tie.
 - **The tests' quadratic hash is no noise to a Hadamard matrix.** Its turned vectors have many equal numbers, whose errors add up to three times the expected worst.
+- **conda-forge's llama.cpp has no AVX**, and MKL's threads spin on a busy machine. That took 20 core-minutes for a fifth of the 1.7B.
 - **The emulator cannot see a race that writes the same bytes.** `compute-sanitizer` found one in the prompts' products, which was older than this change: [the bug](bugs/gpu-a-stage-was-refilled-while-it-was-read.md).
