@@ -19,6 +19,8 @@ pub(in crate::client) struct Exclusions {
     pub heirs: Vec<(NodeId, Span)>,
     /// These stand by for another pipeline, which would lose them for good if this one took them into its route. Only a repair is worth that.
     pub spares: Vec<NodeId>,
+    /// No new replica has both reserved blocks and others, since only those need a witness.
+    pub is_cut_where_reserved: bool,
 }
 
 impl Exclusions {
@@ -61,6 +63,9 @@ impl Exclusions {
             |is_own| self.reserved.iter().filter(move |it| (it.0 == Some(peer)) == is_own).map(|it| it.1);
         if self.peers.contains(&peer) {
             reserved(true).map(|span| span.intersect(blocks)).filter(|span| !span.is_empty()).collect()
+        } else if self.is_cut_where_reserved {
+            let own = reserved(true).map(|span| span.intersect(blocks)).filter(|span| !span.is_empty());
+            own.chain(holes(blocks, self.reserved.iter().map(|it| it.1))).collect()
         } else if self.reserves_for_others(peer, blocks) {
             holes(blocks, reserved(false)).into()
         } else {
