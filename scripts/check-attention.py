@@ -20,22 +20,23 @@ import json
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
+import checking
 import gguf
 import torch
 from safetensors.torch import load_file
 from tokenizers import Tokenizer
 
-import checking
-
 Q8_0 = gguf.GGMLQuantizationType.Q8_0
 TEXTS = ["LICENSE-APACHE", "journal/gpu.md", "crates/kernels/src/pool.rs", "LICENSE-MIT", "journal/vulkan.md"]
 NARROW_IN_MIXED = "blk.0.attn_q.weight"
 
+Settings = dict[str, Any]
 Tensors = dict[str, torch.Tensor]
 
 
-def read_tensors(folder: Path, config: dict) -> Tensors:
+def read_tensors(folder: Path, config: Settings) -> Tensors:
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     stored = load_file(folder / "model.safetensors")
     tensors = {str(names.get_name(name, [".weight"])): tensor.float() for name, tensor in stored.items()}
@@ -44,7 +45,7 @@ def read_tensors(folder: Path, config: dict) -> Tensors:
     return tensors | {name.replace("weight", "bias"): torch.zeros(len(tensors[name])) for name in biased}
 
 
-def plant_outliers(tensors: Tensors, config: dict) -> None:
+def plant_outliers(tensors: Tensors, config: Settings) -> None:
     width = config["hidden_size"] // config["num_attention_heads"]
     # RoPE turns dimension i together with i + width / 2. With smaller queries there, the constant adds little to a score.
     factors, offsets = torch.ones(2, width // 2), torch.zeros(2, width // 2)
@@ -57,7 +58,7 @@ def plant_outliers(tensors: Tensors, config: dict) -> None:
         tensors[f"blk.{block}.attn_k.bias"] = offsets.flatten().repeat(len(keys) // width) * deviation
 
 
-def write(path: Path, folder: Path, config: dict, tensors: Tensors) -> None:
+def write(path: Path, folder: Path, config: Settings, tensors: Tensors) -> None:
     writer = gguf.GGUFWriter(path, "qwen2")
     writer.add_block_count(config["num_hidden_layers"])
     writer.add_context_length(config["max_position_embeddings"])
@@ -86,7 +87,7 @@ def write(path: Path, folder: Path, config: dict, tensors: Tensors) -> None:
     writer.close()
 
 
-def our_states(relay: str, model: Path, ids: list[int], config: dict) -> torch.Tensor:
+def our_states(relay: str, model: Path, ids: list[int], config: Settings) -> torch.Tensor:
     """What the head is given."""
     question = {"prompt": ids, "max_tokens": 0, "hidden_states": [config["num_hidden_layers"] - 1]}
     answer = subprocess.check_output([relay, "reference", "--device", "cpu", "--model", model], input=json.dumps(question).encode())
