@@ -41,10 +41,11 @@ all that our linear layers and activations round. The models, the text and the o
 | 135M | 84 | 277 |
 | 135M with outliers in its keys | 123 | 8,031 |
 | 360M | 63 | 261 |
+| 1.7B | 96 | |
 | 1.7B, **only the first 1,000 positions** | 302 | 1,330, with only its keys in 8 bits |
 
 llama.cpp's run of the 1.7B did not end in the time there was. Its figure is from a small program on its library, with its CPU kernels compiled for AVX-512. Outliers in the two larger models, and our
-attention without the other roundings, were not run.
+attention without the other roundings, were not run at that length. Over the 135M's first 256 positions, attention alone cost 35, all that we round 113, and llama.cpp's cache 311.
 
 No trained model with heads of 128, latent attention, windows or sinks could be had. On the tests' random weights, where attention makes most of the output, the error of a logit
 grew from 0.0016 to 0.0066 (gpt-oss), from 0.0008 to 0.0046 (Kimi) and from 0.009 to 0.045 (a Llama of two blocks), as root mean squares. Those tests' tolerances rose for quantised models alone.
