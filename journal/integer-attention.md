@@ -41,7 +41,7 @@ all that our linear layers and activations round. The models, the text and the o
 | 135M | 84 | 277 |
 | 135M with outliers in its keys | 123 | 8,031 |
 | 360M | 63 | 261 |
-| 1.7B | 96 | |
+| 1.7B | 96 | at least 166, if all positions beyond the next row's cost nothing |
 | 1.7B, **only the first 1,000 positions** | 302 | 1,330, with only its keys in 8 bits |
 
 llama.cpp's run of the 1.7B did not end in the time there was. Its figure is from a small program on its library, with its CPU kernels compiled for AVX-512. Outliers in the two larger models, and our
