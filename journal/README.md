@@ -76,6 +76,8 @@ Read these first, in this order.
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
+| [row-cpu](row-cpu.md) | AES-GCM where both CPUs have it, and rows packed on vectors; copies mattered little |
+| [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
@@ -89,6 +91,7 @@ Read these first, in this order.
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
+| [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |

@@ -353,6 +353,17 @@ fn one_liar_changes_nothing_where_only_its_own_blocks_are_sure_to_have_a_second_
 }
 
 #[test]
+fn nor_a_verified_session_whatever_its_receipts_say() {
+    all_end_well(|mut world| {
+        let lies = [Lie::DeniesItsInputs, Lie::DeniesItsOutputs, Lie::WithholdsReceipts];
+        let (tokens, second) = (world.tokens as usize, (node(99), Span::new(0, MODEL_BLOCKS), 4.0));
+        world.lies.push((lies[tokens % 3], [0, 2][tokens % 2], [1.0, 1.0, 0.2][tokens / 6 % 3]));
+        world.peers.extend((!world.verified).then_some(second));
+        verified(world)
+    });
+}
+
+#[test]
 fn nor_a_session_that_steers() {
     all_end_well(|world| World { amend: crate::steering::steered, ..world });
 }

@@ -4,7 +4,7 @@ use relay_model::ModelInfo;
 
 use super::{Heritage, Replica};
 use crate::activation_log::ActivationLog;
-use crate::{Hooks, Job, RECORDING};
+use crate::{Hooks, Job, RECORDING, RunningHash};
 
 impl Replica {
     /// For a replica that has yet to compute anything.
@@ -12,6 +12,7 @@ impl Replica {
         if !hooks.recorded.is_empty() {
             self.tapped = Some(ActivationLog::new(model, RECORDING, 0..u32::MAX));
         }
+        self.recorded = hooks.recorded.iter().map(|&boundary| RunningHash::first(model, boundary)).collect();
         self.hooks = hooks;
     }
 
@@ -34,11 +35,12 @@ impl Replica {
         let Some(log) = self.tapped.as_mut().filter(|_| job.drafts == 0) else { return self.give_up_tap() };
         let boundaries = Vec::from_iter(job.tapped_rows(model));
         for (index, position) in (job.start..job.start + job.positions).enumerate() {
-            for &(boundary, rows) in &boundaries {
-                let length = model.row(boundary).len();
+            for (&(boundary, rows), hash) in boundaries.iter().zip(&mut self.recorded) {
+                let (length, prefix) = (model.row(boundary).len(), self.inputs.prefix_at(position));
                 let mut row = rows[index * length..][..length].to_vec();
+                *hash = hash.then(prefix, &row);
                 row.resize(log.row_length(), 0.0);
-                log.push(self.inputs.prefix_at(position), &row);
+                log.push(prefix, &row);
             }
         }
     }
