@@ -64,3 +64,20 @@ The same world as processes, verified and without drafts, on three cores of a bu
 
 No run broke a promise. Witnesses cost less in all, and half as much again on a client, so receipts need not ride along the ring for the CPU's sake.
 Why timers were later with witnesses is not known. With such lateness these runs say nothing of pace.
+
+## What the other draws showed
+
+Other sizes on the wire give every simulated run another history. Two tests failed by that. One showed [moves on noise](one-score.md). In the other, a healthy world with round trips of seconds,
+the peers happened to make a chain of 4.39 s a token, whose later tokens are owed a notice. That test now allows notices only to a session whose own chain has given a token within 4.5 s.
+An independent review found the first replacement too loose, and wrote this one.
+
+The gate passes at 01e729c7, with these counts above their records. None was traced, so none is known to be only the draw.
+
+| seed 1, real transport | broken | over its record |
+| --- | --- | --- |
+| `agents-defaults` | 25 | 4 long waits |
+| `chats` | 2 | 1 late first token |
+| `chats-defaults` | 3 | 1 long wait, 1 late first token |
+| `flapping` | 3 | 1 false `no_holder` |
+| `lanternfish-defaults` | 3 | 1 long wait |
+| `friends` | 1 | its refusals. Ten further seeds are clean |

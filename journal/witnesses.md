@@ -69,6 +69,17 @@ with a witness across a hop's end, against 8% in `agents-defaults`.
 
 One peer's pieces on both sides of a hop's end pass their rows within that peer. That was to save streams, but bytes rose by 5%, and the witnesses changed twice as often. Its good 99th percentiles may be chance.
 
+## The main job
+
+`lanternfish-defaults`, simulated with the real transport at 01e729c7, on seed 1. It is one run of each, and nothing was tuned on this world. With witnesses a swarm also counts as full at 75% and not at 37.5%, so this mixes two changes.
+
+| | pace p50 / p99, ms | pause p99, s | first token p50, p99, s | refused | other broken promises | tokens a trip | kB a token | messages |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| two pipelines | 398 / 570 | 3.8 | 5.8, 16.4 | 7.6% | 2 long waits | 1.00 | 1,430 | 71 |
+| witnesses | 238 / 273 | 3.7 | 4.6, 16.8 | 0.9% | none | 1.93 | 958 | 64 |
+
+The pace and the pauses meet their targets of 255 / 300 ms and 4.5 s. First tokens and refusals miss theirs, of 12 s and 0.1%.
+
 ## Wrong guesses and faults
 
 - **A witness that filled in the background was blamed for all that time** once a token waited for it: 26 s, where the wait was 2 s. The hedges that followed replayed from full uplinks, and made waits of up to 17 s.
@@ -87,4 +98,5 @@ One peer's pieces on both sides of a hop's end pass their rows within that peer.
 - **A target can take a witness from a route that still works**, where a hop is leaving and that witness's peer is the only other holder. Tokens then wait for the target's replay: 4.6 s in seed 3 of
   `friends-defaults`, told as `repairing`, which broke a promise. The target should open a replica of its own there.
 - **A witness's steps are not counted in its peer's load**, as a standby's are not, although they can become as urgent as a hop's.
-- **The main job and `herd-defaults` have not been run to their end** with this design, and no figure here is of a fresh seed.
+- **`herd-defaults` has not been run to its end** with this design, and the main job has had one seed.
+- **Promise 22** says that no peer changes sides. Here a peer may be a witness and later a hop, which the ledger's rule allows. The manual must say so before this is the default.
