@@ -72,3 +72,16 @@ No token was wrong.
 
 **This is a miss.** The run that broke 18, of which 15 were long waits, lost three times as much CPU to its host as any other. But it still had false notices, so [the late client's proof](late-proofs.md) does not end them all.
 This machine was slower than those of earlier runs, at 7 ms a token for 5.5, and its cores were about 90% busy over a whole run. The gauge's fix did not shorten the pauses here, as it had on a faster one.
+
+The same with the new wire, on a faster machine. Timers were 12 to 23 ms late, so again only the promises count.
+
+| seeds 9901 to 9903 | 950f130b | 01e729c7 |
+| --- | --- | --- |
+| broken promises | 0, 0, 0 | 0, 0, 0 |
+| `pace_p50`, ms | 333, 314, 314 | 338, 337, 322 |
+| `pace_p99`, ms | 384, 349, 364 | 389, 376, 355 |
+| `pause_p99`, s | 4.8, 5.0, 3.7 | 4.0, 4.4, 2.9 |
+| `first_token_p99`, s | 5.5, 6.0, 6.3 | 5.1, 8.3, 5.4 |
+| CPU a token, ms | 5.8, 5.5, 5.5 | 5.8, 5.9, 5.6 |
+
+Pauses are shorter on every seed, and the median pace is slower on every seed. The targets of 3 s and 4.5 ms are missed. Since 950f130b broke nothing here either, this does not show that the false notices are gone.
