@@ -305,7 +305,8 @@ def a_node_on_loopback_sends_nothing_to_its_network(world):
     world.type(machine, "serve --model seeded:4 --invite --listen 127.0.0.1:4001").latest("complete")
     assert sent() == 0
     world.type(machine, "serve --model seeded:4 --listen 0.0.0.0:4002").latest("listening")
-    assert sent() > 0
+    # The kernel reports a joined multicast group by a timer, so that may come after the event.
+    until(lambda: sent() > 0)
 
 
 MINIUPNPD = shutil.which("miniupnpd", path=f"{TARGET}/miniupnpd/usr/sbin:/usr/sbin")
