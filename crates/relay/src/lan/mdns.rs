@@ -57,7 +57,9 @@ impl Beacon {
                 if !answered.contains_key(&ip) && dns::is_question(packet) {
                     answered.insert(ip, Instant::now());
                     let instance = Instance { ip, port: socket.port(), properties: properties.clone() };
-                    multicast.send(ip, &dns::answer(&id, &instance));
+                    let answer =
+                        dns::answer(&id, &instance).expect("the id and the properties fit their records");
+                    multicast.send(ip, &answer);
                 }
             }
         })?;
