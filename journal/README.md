@@ -76,6 +76,7 @@ Read these first, in this order.
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
+| [ten-times](ten-times.md) | 2,100 peers on 30 machines collapsed while calm, as clients filled their own link with dials; 7,000 were not run |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [row-cpu](row-cpu.md) | AES-GCM where both CPUs have it, and rows packed on vectors; copies mattered little |
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
