@@ -113,6 +113,7 @@ Read these first, in this order.
 | [row-sizes](row-sizes.md) | each boundary has a shape of its own: several streams, token ids and an indexer's picks |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [integer-attention](integer-attention.md) | quantised models attend with keys of 12 bits and values of 8, so that tensor cores give the CPU's bits |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
 | [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
@@ -125,6 +126,7 @@ Read these first, in this order.
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
+| [card-and-memory](card-and-memory.md) | the CPU has places in that ring too, if the user asks for both memories |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 

@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 635
+## Fixed: 637
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -301,6 +301,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
+- [A prompt's product refilled a stage of shared memory while it was read](gpu-a-stage-was-refilled-while-it-was-read.md)
+- [A GPU that shares the machine's memory lost whatever the cache of files held](gpu-an-integrated-gpu-lost-the-page-cache.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [The GPU's tests failed on a machine with CUDA and no lavapipe](gpu-tests-on-cuda-needed-lavapipe.md)

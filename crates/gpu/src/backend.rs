@@ -29,7 +29,11 @@ impl Backend {
         known_answer::check(&kernels, &plan)?;
         tracing::debug!(?compiling, known_answers = ?began.elapsed() - compiling, "started");
         let free_bytes = kernels.gpu.0.free_bytes()?;
-        Ok(Backend { engine: Engine::new(kernels, plan.shape.config.clone()), plan, free_bytes })
+        Ok(Backend {
+            engine: Engine::new(kernels, plan.shape.config.clone(), plan.shape.kv_format),
+            plan,
+            free_bytes,
+        })
     }
 
     fn gpu(&self) -> &Gpu {
@@ -47,10 +51,7 @@ impl Device for Backend {
     }
 
     fn memory(&self) -> Vec<DeviceMemory> {
-        let [block, head, working] =
-            [self.plan.block_bytes(), self.plan.head_bytes(), self.engine.working_bytes()]
-                .map(|bytes| bytes as u64);
-        vec![DeviceMemory { free: self.free_bytes, block, head, working }]
+        vec![DeviceMemory { is_shared: self.gpu().0.shares_memory(), ..self.plan.memory(self.free_bytes) }]
     }
 
     fn call_cost(&self) -> Duration {
@@ -58,7 +59,8 @@ impl Device for Backend {
     }
 
     fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights> {
-        Ok(Box::new(Block::load(self.gpu(), self.plan.shape.config.layers[usize::from(index)], source)?))
+        let layer = self.plan.shape.config.layers[usize::from(index)];
+        Ok(Box::new(Block::load(self.gpu(), layer, self.engine.format, source)?))
     }
 
     fn load_head(&self, norm: &[f32], source: &dyn Source, stem: &str) -> Result<DeviceWeights> {

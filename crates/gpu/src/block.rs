@@ -4,10 +4,12 @@ use crate::Result;
 use crate::arguments::Finish;
 use crate::attention::Attention;
 use crate::driver::{Buffer, Gpu};
+use crate::geometry::Geometry;
 use crate::linear::{Inputs, Linear};
 use crate::network::Network;
 use crate::pass::Pass;
 use crate::tables::Tables;
+use relay_model::KvFormat;
 use relay_model::device::{LayerConfig, Source};
 
 #[derive(Debug)]
@@ -19,11 +21,13 @@ pub struct Block {
 }
 
 impl Block {
-    pub fn load(gpu: &Gpu, config: LayerConfig, source: &dyn Source) -> Result<Block> {
+    pub fn load(gpu: &Gpu, config: LayerConfig, format: KvFormat, source: &dyn Source) -> Result<Block> {
+        let geometry =
+            Geometry::of(&config.attention, format).expect("the plan takes only attention with a geometry");
         Ok(Block {
             config,
             norm: gpu.upload(&source.vector("attn_norm"))?,
-            attention: Attention::load(gpu, &config.attention, source)?,
+            attention: Attention::load(gpu, &config.attention, geometry, source)?,
             network: Network::load(gpu, config.feed_forward, source)?,
         })
     }

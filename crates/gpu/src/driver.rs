@@ -15,6 +15,11 @@ pub(crate) trait Driver: Debug + Send + Sync {
 
     fn free_bytes(&self) -> Result<u64>;
 
+    /// Whether it takes its memory from the machine's as it needs it, and has no share of its own.
+    fn shares_memory(&self) -> bool {
+        false
+    }
+
     /// All kernels of a module, by their names.
     fn compile(&self, module: Module) -> Result<Vec<(String, Kernel)>>;
 

@@ -10,6 +10,7 @@ use crate::pages::{Pool, SLAB_BYTES};
 use crate::pass::{Buffers, Pass, Scratch, Sizes};
 use crate::tables::{MOST_GATHERED_BYTES, MOST_SCORE_BYTES, Tables};
 use crate::tiling::Tiling;
+use relay_model::KvFormat;
 use relay_model::device::{Config, DeviceLane, LayerConfig};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -24,7 +25,8 @@ pub struct Engine {
     pub kernels: Arc<Kernels>,
     pub pool: Pool,
     config: Config,
-    geometry: Geometry,
+    pub format: KvFormat,
+    pub geometry: Geometry,
     /// For rows, and for attention. The lock also keeps two passes' launches apart.
     scratch: Mutex<[Scratch; 2]>,
 }
@@ -36,22 +38,10 @@ struct Share {
 }
 
 impl Engine {
-    pub fn new(kernels: Arc<Kernels>, config: Config) -> Engine {
-        // Where attention is of another kind, only the head comes here.
-        let geometry = Geometry::of(&config.layers[0].attention).unwrap_or_default();
+    pub fn new(kernels: Arc<Kernels>, config: Config, format: KvFormat) -> Engine {
+        let geometry = geometry_of(&config, format);
         let pool = Pool::new(kernels.gpu.clone(), geometry.page_bytes());
-        Engine { kernels, pool, config, geometry, scratch: Mutex::default() }
-    }
-
-    /// The most memory that it takes, beside weights and the KV pages in use.
-    pub fn working_bytes(&self) -> usize {
-        let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS, None);
-        let [of_blocks, of_head] =
-            [of_blocks, self.head_sizes(HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
-        let of_attention = MOST_SCORE_BYTES
-            + self.geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES)
-            + 2 * PASS_ROWS * self.geometry.attended_width() * size_of::<f32>();
-        Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
+        Engine { kernels, pool, config, format, geometry, scratch: Mutex::default() }
     }
 
     /// Passes every lane through all `blocks`.
@@ -84,7 +74,7 @@ impl Engine {
         let mut logits = vec![0.0; rows.len() / width * vocabulary];
         for (rows, logits) in rows.chunks(HEAD_ROWS * width).zip(logits.chunks_mut(HEAD_ROWS * vocabulary)) {
             let [scratch, _] = &mut *self.scratch.lock().expect("nothing panics under this lock");
-            let pass = self.begin(scratch, self.head_sizes(rows.len() / width), rows, tiling)?;
+            let pass = self.begin(scratch, head_sizes(&self.config, rows.len() / width), rows, tiling)?;
             head.apply(&pass)?;
             self.kernels.gpu.read(pass.buffers.product, logits)?;
         }
@@ -115,8 +105,13 @@ impl Engine {
             }
         }
 
-        let sizes =
-            self.sizes(blocks.iter().map(|block| &block.config), rows.len() / self.config.width, tiling);
+        let sizes = sizes(
+            &self.config,
+            self.format,
+            blocks.iter().map(|block| &block.config),
+            rows.len() / self.config.width,
+            tiling,
+        );
         let pass = self.begin(scratch, sizes, &rows, tiling)?;
         let tables =
             Tables::new(&pass, attention_scratch, (&self.config, self.geometry), &positions, &pages)?;
@@ -153,30 +148,45 @@ impl Engine {
             tiling,
         })
     }
+}
 
-    fn sizes<'a>(
-        &self,
-        layers: impl Iterator<Item = &'a LayerConfig>,
-        rows: usize,
-        tiling: Option<Tiling>,
-    ) -> Sizes {
-        let width = self.config.width;
-        layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
-            Network::sizes(
-                layer.feed_forward,
-                Attention::sizes(&layer.attention, sizes, rows, width),
-                rows,
-                width,
-                tiling,
-            )
-        })
-    }
+/// The most memory that an engine takes, beside weights and the KV pages in use.
+pub fn working_bytes(config: &Config, format: KvFormat) -> usize {
+    let geometry = geometry_of(config, format);
+    let of_blocks = sizes(config, format, config.layers.iter(), PASS_ROWS, None);
+    let [of_blocks, of_head] =
+        [of_blocks, head_sizes(config, HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
+    let attended = geometry.attended_width() * size_of::<f32>();
+    let of_row = attended + if geometry.has_integers { geometry.integer_row_bytes() } else { attended };
+    let of_attention =
+        MOST_SCORE_BYTES + geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES) + PASS_ROWS * of_row;
+    Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
+}
 
-    fn head_sizes(&self, rows: usize) -> Sizes {
-        Sizes::of_residual(rows, self.config.width).with_layer(
+/// Where attention is of another kind, only the head comes to a GPU.
+pub fn geometry_of(config: &Config, format: KvFormat) -> Geometry {
+    Geometry::of(&config.layers[0].attention, format).unwrap_or_default()
+}
+
+fn sizes<'a>(
+    config: &Config,
+    format: KvFormat,
+    layers: impl Iterator<Item = &'a LayerConfig>,
+    rows: usize,
+    tiling: Option<Tiling>,
+) -> Sizes {
+    let width = config.width;
+    layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
+        Network::sizes(
+            layer.feed_forward,
+            Attention::sizes(&layer.attention, format, sizes, rows, width),
             rows,
-            self.config.width,
-            self.config.vocabulary,
+            width,
+            tiling,
         )
-    }
+    })
+}
+
+fn head_sizes(config: &Config, rows: usize) -> Sizes {
+    Sizes::of_residual(rows, config.width).with_layer(rows, config.width, config.vocabulary)
 }

@@ -20,6 +20,7 @@ mod driver;
 mod engine;
 mod geometry;
 mod indexer;
+mod integers;
 mod kernels;
 mod known_answer;
 mod latent;

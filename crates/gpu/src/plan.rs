@@ -1,16 +1,17 @@
 //! Which parts of a model a GPU can compute, and why not the rest.
 
+use crate::engine::{geometry_of, working_bytes};
 use crate::geometry::Geometry;
 use crate::kernels::Module;
 use crate::pack::Layout;
 use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
-use relay_model::Part;
 use relay_model::device::{
-    Activation, AttentionConfig, Config, Ends, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
-    HeadNorms, IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape,
-    Shared, Style, Tensor, Updates, Variation,
+    Activation, AttentionConfig, Config, DeviceMemory, Ends, ExpertsConfig, FeedForwardConfig, Formats,
+    GroupedConfig, HeadNorms, IndexerConfig, LatentConfig, LayerConfig, Projection, Rope, RouterConfig,
+    Scoring, Shape, Shared, Style, Tensor, Updates, Variation,
 };
+use relay_model::{PAGE_POSITIONS, Part};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// As in kernels/pages.h and kernels/experts.cu.
@@ -96,9 +97,11 @@ impl Plan {
         let mut modules = BTreeSet::from([Module::Rows, Module::Floats]);
         modules.extend(Layout::of(self.shape.head).map(|layout| layout.module));
         for index in self.kinds().into_iter().map(usize::from) {
-            modules.insert(Module::Attention);
-            if matches!(self.shape.config.layers[index].attention.projection, Projection::Sparse(..)) {
-                modules.insert(Module::Sparse);
+            let geometry = Geometry::of(&self.shape.config.layers[index].attention, self.shape.kv_format);
+            let Geometry { has_integers, indexer, .. } = geometry.expect("it takes the block");
+            modules.insert(if has_integers { Module::Integers } else { Module::Attention });
+            if indexer.is_some() {
+                modules.extend([Module::Attention, Module::Sparse]);
             }
             modules.extend(self.shape.blocks[index].values().filter_map(|&it| Some(Layout::of(it)?.module)));
             if matches!(self.shape.config.layers[index].feed_forward, FeedForwardConfig::Experts(_)) {
@@ -108,8 +111,17 @@ impl Plan {
         modules
     }
 
+    /// What the model needs of a GPU that has so many bytes `free`.
+    pub fn memory(&self, free: u64) -> DeviceMemory {
+        let Shape { config, kv_format, .. } = &self.shape;
+        let position = geometry_of(config, *kv_format).page_bytes() / PAGE_POSITIONS as usize;
+        let needs = [self.block_bytes(), position, self.head_bytes(), working_bytes(config, *kv_format)];
+        let [block, position, head, working] = needs.map(|bytes| bytes as u64);
+        DeviceMemory { free, is_shared: false, block, position, head, working }
+    }
+
     /// What the largest block that it takes needs of a GPU's memory.
-    pub(crate) fn block_bytes(&self) -> usize {
+    fn block_bytes(&self) -> usize {
         let of_block = |index: u16| {
             let formats = &self.shape.blocks[usize::from(index)];
             let bytes = |tensor: &Tensor| match formats.get(&tensor.name) {
@@ -134,7 +146,7 @@ impl Plan {
         self.kinds().into_iter().map(of_block).max().unwrap_or(0)
     }
 
-    pub(crate) fn head_bytes(&self) -> usize {
+    fn head_bytes(&self) -> usize {
         let Config { vocabulary, width, .. } = self.shape.config;
         matrix_bytes(&Tensor::matrix("output", &[vocabulary, width]), self.shape.head)
     }
@@ -206,11 +218,11 @@ fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<
             &format!("an indexer that chooses {chosen} with {heads} heads of width {head_width}"),
         )?;
     }
-    require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
+    require(shape.kv_format.precision() == Precision::Half, "a 32-bit KV cache")?;
     let are_heads_usual = (16..=MOST_KEY_WIDTH).contains(&key_width) && heads <= MOST_HEADS;
     require(are_heads_usual, &format!("{heads} heads of width {key_width}"))?;
     require(
-        Geometry::of(attention) == Geometry::of(&layers[0].attention),
+        Geometry::of(attention, shape.kv_format) == Geometry::of(&layers[0].attention, shape.kv_format),
         "other heads than the first block's",
     )?;
     check_outputs(shape.config.width)?;

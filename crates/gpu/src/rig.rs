@@ -13,9 +13,9 @@ pub struct Rig {
     /// The largest first.
     gpus: Vec<Backend>,
     name: String,
-    /// A ring of places for blocks, and the GPU of each. Blocks go round it in their order, so no two of a span that fits have
+    /// A ring of places for blocks, and the GPU of each, if it is not the CPU. Blocks go round it in their order, so no two of a span that fits have
     /// the same place, wherever it begins. A block never changes its GPU, so its caches outlast any move of the span.
-    places: OnceLock<Vec<usize>>,
+    places: OnceLock<Vec<Option<usize>>>,
 }
 
 /// A block's weights, and whose they are.
@@ -37,9 +37,10 @@ impl Rig {
         Rig { name: Vec::from_iter(names).join(" + "), gpus, places: OnceLock::new() }
     }
 
-    fn gpu_of(&self, block: u16) -> usize {
-        let places = self.places.get_or_init(|| vec![0]);
-        places[(0..block).filter(|&earlier| self.takes(Part::Block(earlier))).count() % places.len()]
+    fn gpu_of(&self, block: u16) -> Option<usize> {
+        let has_kernels = |block: &u16| self.gpus[0].takes(Part::Block(*block));
+        let places = self.places.get().map_or(&[Some(0)][..], Vec::as_slice);
+        places[(0..block).filter(has_kernels).count() % places.len()].filter(|_| has_kernels(&block))
     }
 }
 
@@ -49,7 +50,7 @@ impl Device for Rig {
     }
 
     fn takes(&self, part: Part) -> bool {
-        self.gpus[0].takes(part)
+        if let Part::Block(block) = part { self.gpu_of(block).is_some() } else { self.gpus[0].takes(part) }
     }
 
     fn memory(&self) -> Vec<DeviceMemory> {
@@ -58,10 +59,11 @@ impl Device for Rig {
         all
     }
 
-    fn spread(&self, room: &[u16]) {
-        let places = Vec::from_iter((0..).zip(room).flat_map(|(gpu, &blocks)| vec![gpu; blocks.into()]));
+    fn spread(&self, room: &[u16], on_cpu: u16) {
+        let on_gpus = (0..).zip(room).flat_map(|(gpu, &blocks)| vec![Some(gpu); blocks.into()]);
+        let places = Vec::from_iter(on_gpus.chain(vec![None; on_cpu.into()]));
         if !places.is_empty() {
-            self.places.set(places).expect("no block has been placed yet");
+            self.places.set(places).expect("it is told once");
         }
     }
 
@@ -70,7 +72,7 @@ impl Device for Rig {
     }
 
     fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights> {
-        let gpu = self.gpu_of(index);
+        let gpu = self.gpu_of(index).expect("it takes the block");
         tracing::debug!(block = index, gpu, "placed");
         Ok(Box::new(Placed { gpu, weights: self.gpus[gpu].load_block(index, source)? }))
     }

@@ -13,7 +13,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Head, Layer};
 pub use crate::error::DeviceError;
 pub use crate::page::{DeviceCache, Page};
-use crate::{Block, Cache, Checkpoint, Kernels, Model, ModelError, PAGE_POSITIONS, Part, Precision};
+use crate::{Block, Cache, Checkpoint, Kernels, KvFormat, Model, ModelError, PAGE_POSITIONS, Part};
 use relay_kernels::Format;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -33,8 +33,9 @@ pub trait Device: Debug + Send + Sync {
     /// What each of its GPUs has, and what the model needs of it. There is at least one.
     fn memory(&self) -> Vec<DeviceMemory>;
 
-    /// Tells it, before any block is loaded, how many each of its GPUs has `room` for. Otherwise the first gets all.
-    fn spread(&self, _room: &[u16]) {}
+    /// Tells it, before any block is loaded, how many blocks of a span each of its GPUs has `room` for, and how many more it is
+    /// to leave to the CPU. It no longer [takes](Self::takes) those. Otherwise the first GPU gets all.
+    fn spread(&self, _room: &[u16], _on_cpu: u16) {}
 
     /// What one more call of [`forward`](Self::forward) costs, beside its arithmetic.
     fn call_cost(&self) -> Duration;
@@ -61,8 +62,12 @@ pub type DeviceWeights = Box<dyn Any + Send + Sync>;
 pub struct DeviceMemory {
     /// Before any weights were loaded.
     pub free: u64,
+    /// Whether it is the machine's own. `free` then leaves out the system's cache of files, which would give way.
+    pub is_shared: bool,
     /// For the weights of the largest block that it takes.
     pub block: u64,
+    /// For one position of such a block's KV cache.
+    pub position: u64,
     /// For the head, which only the first has.
     pub head: u64,
     /// For a batch, at most.
@@ -86,17 +91,17 @@ pub type Formats = BTreeMap<String, Format>;
 pub struct Shape {
     /// Its parts and their sizes.
     pub config: Config,
-    /// Of its KV caches and activations.
-    pub precision: Precision,
+    /// Of its KV caches, which has the precision of its activations.
+    pub kv_format: KvFormat,
     /// For each block.
     pub blocks: Vec<Formats>,
     /// Of the head's matrix.
     pub head: Format,
 }
 
-/// A block of 16-bit precision on the CPU, for a device to be compared with.
-pub fn cpu_block(config: &Config, index: u16, source: &dyn Source) -> Block {
-    Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), Precision::Half, index, source))))
+/// The first block on the CPU, for a device to be compared with.
+pub fn cpu_block(config: &Config, format: KvFormat, source: &dyn Source) -> Block {
+    Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), format, 0, source))))
 }
 
 /// Likewise, what a head that is not tied makes of `rows`. A cap on logits is the CPU's to apply, afterwards.
@@ -159,7 +164,7 @@ impl Model {
         let (part, stem) = head_matrix(&manifest.config);
         Some(Shape {
             config: manifest.config.clone(),
-            precision: self.info().precision,
+            kv_format: self.kv_format(),
             blocks: (0..self.info().blocks).map(|index| formats(Part::Block(index))).collect(),
             head: formats(part)[&format!("{stem}.weight")],
         })

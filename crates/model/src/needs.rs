@@ -4,7 +4,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence, RowShape};
+use crate::{Block, KvFormat, Lane, Model, ModelError, Part, Recurrence, RowShape};
 use relay_kernels::Format;
 use std::iter;
 use std::time::{Duration, Instant};
@@ -49,10 +49,9 @@ impl CacheCost {
         }
     }
 
-    pub(crate) fn of_blocks(config: &Config, precision: Precision) -> impl Iterator<Item = CacheCost> {
+    pub(crate) fn of_blocks(config: &Config, format: KvFormat) -> impl Iterator<Item = CacheCost> {
         (0..config.blocks()).zip(&config.layers).map(move |(index, layer)| {
-            match (layer.attention.cache_cost(config.width, precision), config.streams().zip(config.ngrams()))
-            {
+            match (layer.attention.cache_cost(config.width, format), config.streams().zip(config.ngrams())) {
                 (CacheCost::Recurrent(own), Some((streams, ngrams))) if ngrams.block == index => {
                     CacheCost::Recurrent(ngrams.add_to(own, streams.count, config.width))
                 }
@@ -80,7 +79,7 @@ impl Footprint {
         self.block + self.all_caches(Footprint::useful_positions(context)) / self.caches.len() as u64
     }
 
-    /// The most that one position takes in a block that has keys and values. No other block runs on a device.
+    /// The most that one position takes in a block that has keys and values.
     pub fn position(&self) -> u64 {
         let bytes = |cost: &CacheCost| if let CacheCost::Position(bytes) = *cost { bytes } else { 0 };
         self.caches.iter().map(bytes).max().unwrap_or(0)
@@ -117,7 +116,7 @@ impl Model {
         let charged = |cost: CacheCost| {
             cost.recurrence().and(self.info().recurrence).map_or(cost, CacheCost::Recurrent)
         };
-        let caches = |config| CacheCost::of_blocks(config, self.info().precision).map(charged).collect();
+        let caches = |config| CacheCost::of_blocks(config, self.kv_format()).map(charged).collect();
         let activation = (self.info().longest_row() * size_of::<f32>()) as u64;
         match &self.origin {
             Origin::Hashed => {
@@ -177,24 +176,42 @@ impl Model {
     /// Times this machine as a holder of `blocks` blocks, at the start of a session. Zeros stand in for a
     /// checkpoint's weights, since they take as long and need not be fetched first.
     ///
-    /// If the model's device takes only some blocks, it is the slower CPU that is timed.
+    /// If the model's device takes only some blocks, it is the mean over all.
     pub fn measure(&self, blocks: u16) -> Result<Speed, ModelError> {
-        let Some(index) = self.largest_on_cpu() else {
-            let time = self.device_timer(blocks)?;
-            return Speed::of(DEVICE_BATCH, time);
-        };
-        let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
-        let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
-        Speed::of(BATCH, |batch| {
-            Ok(self.on_threads(|| time_step(&blocks, self.info().input(index), batch)) / timed)
+        let of_each = self.divided().map(|(index, share)| {
+            let Speed { step, position } = if self.device_of(index).is_some() {
+                Speed::of(DEVICE_BATCH, self.device_timer(index, (f32::from(blocks) * share).ceil() as u16)?)?
+            } else {
+                let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
+                let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
+                Speed::of(BATCH, |batch| {
+                    Ok(self.on_threads(|| time_step(&blocks, self.info().input(index), batch)) / timed)
+                })?
+            };
+            Ok([step, position].map(|time| time.mul_f32(share)))
+        });
+        let of_each = of_each.collect::<Result<Vec<_>, ModelError>>()?;
+        let [step, position] = [0, 1].map(|which| of_each.iter().map(|times| times[which]).sum());
+        Ok(Speed { step, position })
+    }
+
+    /// For the CPU and for the device, if it has any blocks: the largest of those, and their share of all.
+    fn divided(&self) -> impl Iterator<Item = (u16, f32)> {
+        [false, true].into_iter().filter_map(|is_device| {
+            let all = self.info().blocks;
+            let blocks = (0..all).filter(|&index| self.device_of(index).is_some() == is_device);
+            Some((self.largest_of(blocks.clone())?, blocks.count() as f32 / f32::from(all)))
         })
     }
 
-    /// Gives the time that so many rows take in each of `blocks` blocks. One block stands for all, so that a call's own
+    /// Gives the time that so many rows take in each of `blocks` blocks. Block `index` stands for all, so that a call's own
     /// cost is shared among as many as it will be.
-    fn device_timer(&self, blocks: u16) -> Result<impl Fn(u32) -> Result<Duration, ModelError>, ModelError> {
-        let (device, checkpoint) = self.device().zip(self.checkpoint()).expect("it takes all blocks");
-        let index = self.largest_block();
+    fn device_timer(
+        &self,
+        index: u16,
+        blocks: u16,
+    ) -> Result<impl Fn(u32) -> Result<Duration, ModelError>, ModelError> {
+        let (device, checkpoint) = self.device().zip(self.checkpoint()).expect("it takes the block");
         let block = device.load_block(index, &PartWeights::blank(checkpoint, Part::Block(index)))?;
         Ok(move |rows: u32| {
             let mut caches = vec![DeviceCache::default(); blocks.into()];
@@ -205,15 +222,15 @@ impl Model {
         })
     }
 
-    fn largest_on_cpu(&self) -> Option<u16> {
-        self.largest_of((0..self.info().blocks).filter(|&index| self.device_of(index).is_none()))
-    }
-
     /// Times one position of a prompt through one block, likewise.
     pub fn measure_prefill(&self) -> Result<Duration, ModelError> {
-        let Some(index) = self.largest_on_cpu() else {
-            return Ok(median_of(PREFILL_ROWS, &self.device_timer(1)?)? / PREFILL_ROWS);
-        };
+        self.divided().map(|(index, share)| Ok(self.time_prefill(index)?.mul_f32(share))).sum()
+    }
+
+    fn time_prefill(&self, index: u16) -> Result<Duration, ModelError> {
+        if self.device_of(index).is_some() {
+            return Ok(median_of(PREFILL_ROWS, &self.device_timer(index, 1)?)? / PREFILL_ROWS);
+        }
         let block = self.block_without_files(index);
         let time = |rows: u32| {
             let (mut cache, mut rows) = (block.new_cache(), ones(self.info().input(index), rows));

@@ -23,6 +23,11 @@ fn experts_and_latents_are_exact() {
 }
 
 #[test]
+fn segments_are_exact() {
+    on_lavapipe(&[integers::segments_are_exact_for_every_kind_of_head]);
+}
+
+#[test]
 fn pages_are_copied_and_nothing_hides_what_is_not_finite() {
     on_lavapipe(&[
         forks_share_pages_until_they_write_and_freed_pages_serve_again,

@@ -15,6 +15,7 @@ mod tile;
 
 pub use arena::Arena;
 pub use format::Format;
+pub(crate) use quantised::products;
 
 use crate::line::LANES;
 use crate::threads::share_out;

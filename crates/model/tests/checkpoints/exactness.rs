@@ -15,7 +15,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "af3ddc203bb32047", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "681c9c0fd411ab6c", "{kernels:?}");
     }
 }
 
@@ -28,8 +28,8 @@ fn logits_agree_with_llama_cpp() {
     let theirs: Vec<f32> = serde_json::from_str(include_str!("../fixtures/llama-cpp.json")).unwrap();
     assert_eq!(ours.len(), theirs.len());
     for (ours, theirs) in ours.iter().zip(theirs) {
-        // The fixture is of weights widened to F32, where nothing is rounded.
-        assert!((ours - theirs).abs() < 5e-2, "{ours} against {theirs}");
+        // The fixture is of weights widened to F32, where nothing is rounded. Most of the difference is our values' 8 bits.
+        assert!((ours - theirs).abs() < 0.15, "{ours} against {theirs}");
     }
 }
 
@@ -141,11 +141,11 @@ fn a_checkpoint_with_q5_k_among_its_formats_runs() {
 }
 
 #[test]
-fn a_quantised_model_caches_and_sends_sixteen_bits_a_value() {
+fn a_quantised_model_caches_integers_and_sends_sixteen_bits_a_value() {
     let dir = tempdir().unwrap();
     let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
-    // Two heads of 64, for keys and for values.
-    assert_eq!((model.footprint().position(), model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
+    // Two heads of 64, with two bytes for a key, one for a value, and two scales.
+    assert_eq!((model.footprint().position(), model.info().activation_bytes()), (2 * (3 * 64 + 8), 256 * 2));
     let outputs = forward(&model, embed(&model, &[1, 2, 3]));
     assert!(outputs.into_iter().all(|output| ShortFloat::exactly(output).is_some()));
 }

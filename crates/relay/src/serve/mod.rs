@@ -1,5 +1,6 @@
 //! `relay serve`: volunteers this machine.
 
+mod allowance;
 pub mod budget;
 mod cgroup;
 mod contribution;
@@ -20,14 +21,14 @@ use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, bail, ensure};
-use bytesize::ByteSize;
 use relay_model::Model;
 use relay_model::device::Device;
 use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
+pub use self::allowance::Allowance;
 use self::budget::Budget;
-pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
+pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes, gpu_memory};
 use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
@@ -74,9 +75,9 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
+    /// Use at most this much memory, such as 4GB, and as much of a GPU's. With 12GB+64GB it fills a card and then the machine's own [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    memory: Option<Allowance>,
     /// Send at most this many Mbit/s, and receive at most as many
     #[arg(long, env = "RELAY_BANDWIDTH", value_name = "MBIT", value_parser = flags::mbit)]
     bandwidth: Option<f32>,
@@ -137,7 +138,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let lan = args.lan.or(earlier.unwrap_or_default());
     let place = Place::new(listen, args.announce.as_ref(), lan, &swarm, &memory);
     let place = if founds_by_invitation { place.in_invitation() } else { place };
-    let (mut options, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
+    let (mut options, offer, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
     if let Some(data) = &data {
         match data.identity(&options.node, output).await {
             Ok(identity) => {
@@ -159,7 +160,6 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
-    let offer = Offer::of(&options);
     let mut door = Door::default();
     if !args.die_with_parent {
         let wishes = args.wishes(&swarm, &place, if founds_by_invitation { place.listen } else { listen });
@@ -336,7 +336,7 @@ impl Args {
         place: &Place,
         memory: &Memory,
         output: Output,
-    ) -> anyhow::Result<(PeerOptions, bool)> {
+    ) -> anyhow::Result<(PeerOptions, Offer, bool)> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
@@ -358,8 +358,7 @@ impl Args {
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
         let (model, wanted) = (&node.model, self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)));
         let budget = |device: Option<&dyn Device>| {
-            Budget::new(self.memory, model.footprint(), all.end, model.info().context)
-                .with_device(self.memory, device)
+            Budget::new(self.memory, model.footprint(), all.end, model.info().context).with_device(device)
         };
         if self.span != Some(0) {
             let suits = |device: &dyn Device| budget(Some(device)).size(wanted, cache_positions).map(drop);
@@ -368,7 +367,7 @@ impl Args {
         let budget = budget(model.device());
         let (holding, cache_positions) = budget.size(wanted, cache_positions)?;
         if let Some(device) = model.device() {
-            device.spread(&budget.room_on_gpus(cache_positions));
+            device.spread(&budget.room_on_gpus(cache_positions), budget.left_over(holding, cache_positions));
         }
         let options = PeerOptions {
             listen: place.socket(&node.join, memory, output).await,
@@ -381,6 +380,7 @@ impl Args {
             cost: Cost { step_ms, position_ms, context_ms: 0.0 },
             ..PeerOptions::new(node, holding)
         };
-        Ok((options, is_alone))
+        let offer = Offer::of(&options, &budget);
+        Ok((options, offer, is_alone))
     }
 }

@@ -45,7 +45,7 @@ impl Invitation {
     pub fn new(node: &NodeOptions, host: NodeId, mut sockets: Vec<SocketAddr>) -> Invitation {
         sockets.dedup();
         let trust = node.key.map_or(Trust::Node(host.0), |key| Trust::Key(key.to_bytes()));
-        Invitation { trust, model: node.model.info().id.to_le_bytes(), sockets }
+        Invitation { trust, model: node.model.info().lasting_id().to_le_bytes(), sockets }
     }
 
     /// Whether `text` is meant as one. Addresses have a slash or a colon.

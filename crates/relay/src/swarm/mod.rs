@@ -276,7 +276,7 @@ impl Swarm {
     }
 
     fn check_invitation(&self, model: &ModelInfo) -> Result<(), BadInput> {
-        if self.invited_to.is_none_or(|id| id == model.id) {
+        if self.invited_to.is_none_or(|id| id == model.lasting_id()) {
             return Ok(());
         }
         Err(BadInput(format!(

@@ -148,8 +148,11 @@ fn a_gpu_that_differs_in_one_bit_never_serves() {
 
 #[test]
 fn a_gpu_that_flushes_subnormals_never_serves() {
-    let machine = Machine::with(&models::llama());
-    for fault in ["flushes floats", "flushes halves"] {
+    let [in_integers, in_floats] = [&models::llama(), &models::llama_in_floats()].map(Machine::with);
+    // Only attention in floats makes any half floats.
+    for (machine, fault) in
+        [(&in_integers, "flushes floats"), (&in_floats, "flushes floats"), (&in_floats, "flushes halves")]
+    {
         machine.suffer(fault);
         machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong"]);
     }
@@ -174,10 +177,13 @@ fn a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model() {
 
 #[test]
 fn a_gpu_that_attends_wrongly_only_to_long_contexts_never_serves() {
-    let machine = Machine::with(&models::llama());
-    machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
-    machine.suffer("cuts attention");
-    machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong", "a long context"]);
+    for machine in [&models::llama(), &models::llama_in_floats()].map(Machine::with) {
+        machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+        machine.suffer("cuts attention");
+        machine
+            .reference("--device cuda", ONE_TOKEN)
+            .expect_error(1, &["arithmetic is wrong", "a long context"]);
+    }
 }
 
 #[test]
@@ -213,7 +219,20 @@ fn the_span_follows_the_memory_of_the_gpu() {
     let (device, span, _) = offer("", bytes);
     assert_eq!((&device[..], span), (GPU, 2));
     assert_eq!(offer(&format!("--memory {}", bytes - 1), 1 << 30).1, 2);
-    assert_eq!(offer("--span 3", bytes).0, "CPU");
+    assert_eq!(offer("--span 3", 1 << 20).0, "CPU");
+}
+
+#[test]
+fn a_gpu_that_shares_the_machine_s_memory_is_not_held_to_what_it_calls_free() {
+    let machine = Machine::with(&models::llama());
+    machine.suffer("integrated");
+    let offer = |memory: u64| machine.offer(&format!("--cache-positions 65536 --memory {memory}"), 1 << 30).0;
+    let whole = offer(1 << 30);
+    assert!(whole["device"] == GPU && whole["span"] == 3, "{whole}");
+    assert_eq!(offer(whole["memory_bytes"].as_u64().unwrap() - 1)["span"], 2);
+    let mut reference = machine.reference("--device cuda", ONE_TOKEN);
+    reference.expect_exit(0);
+    expect_said(&reference, "span blocks=3");
 }
 
 #[test]

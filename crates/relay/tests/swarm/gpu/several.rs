@@ -1,4 +1,4 @@
-//! One peer on all of a machine's GPUs.
+//! One peer on all of a machine's GPUs, and in its memory too.
 
 use super::*;
 
@@ -48,4 +48,28 @@ fn a_gpu_that_is_faulty_or_not_named_is_left_out() {
     let mut peer = serve(&machine, &swarm, &gpus, "");
     assert_eq!(span_of(&mut peer), 1);
     expect_said(&peer.process, "leaving out cuda:1: Emulated GPU's arithmetic is wrong");
+}
+
+#[test]
+fn a_span_lies_partly_on_a_card_and_partly_in_memory_as_a_plan_says() {
+    let machine = Machine::with(&models::llama());
+    let card = room_for(&machine, 1);
+    for flags in [format!("--memory {card}+1GB"), "--blocks 0..3".into()] {
+        let mut swarm = Swarm::of(machine.model, SLOW);
+        let mut peer = serve(&machine, &swarm, &[card], &flags);
+        expect_said(&peer.process, "the CPU computes 2 of them");
+        let mut session = swarm.generate(70, 100);
+        session.take_tokens(10);
+        expect_said(&peer.process, "span blocks=1 sessions=1");
+        peer.process.kill();
+        let _cpu = swarm.serve("--blocks 0..3");
+        session.finish();
+    }
+
+    let args = format!("plan {} 2x{card}+1GB 1MB+1GB --cache-positions 65536 --device cpu", machine.model);
+    let plan = Process::start(&mut relay(&args)).until_event("plan").json;
+    let divisions =
+        plan["machines"].as_array().unwrap().iter().map(|it| [it["span"].clone(), it["on_card"].clone()]);
+    assert_eq!(Vec::from_iter(divisions), [[3, 1], [3, 1], [3, 0]]);
+    Process::start(&mut relay(&format!("plan {} 0x1GB", machine.model))).expect_error(2, &["20x10GB"]);
 }
