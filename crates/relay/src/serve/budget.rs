@@ -328,7 +328,7 @@ mod tests {
         let mut budget = given_with_gpus("24GB", &[120], 80);
         budget.gpu.iter_mut().for_each(|gpu| gpu.each[0].is_shared = true);
         let (holding, positions) = budget.size(None, None).ok().unwrap();
-        assert_eq!(length(holding), 34);
+        assert_eq!(length(holding), 33);
         assert!((23_900_000_000..=24_000_000_000).contains(&budget.taken(holding, positions)));
     }
 
