@@ -80,7 +80,7 @@ Read these first, in this order.
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
-| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: a queue for dials halves the heal; not yet in the product |
+| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: one queue for dials, fewer of them, and a costly bootstrap of Kademlia |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
@@ -158,6 +158,7 @@ Read these first, in this order.
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR for steps |
 | [simulator-speed](simulator-speed.md) | where a simulation's time goes; a native build saves 8%, and little else does |
 | [processes](processes.md) | the lab's runs with real processes |
+| [hashed-processes](hashed-processes.md) | processes may compute the hashed model, which spares only the lab |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |

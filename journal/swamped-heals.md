@@ -1,8 +1,6 @@
 # A cut must not swamp the clients that wait for its heal
 
-> This is not in the product yet: commit 7b299848 holds the code, the script's options and two open bugs with their tests. The whole gate has not run on it.
-
-**Design.** A client's dials that no hop waits for pass through one queue for each event loop (`net/src/transport/turns.rs`). A late client searches less often, plans within its side of a cut, and dials nobody on
+**Decision.** A client's dials that no hop waits for pass through one queue for each event loop (`net/src/transport/turns.rs`). A late client searches less often, plans within its side of a cut, and dials nobody on
 speculation while it is swamped. It takes no sample of misses for a holder that it is connected to. Its waiting sessions look for the reason of their wait only when that is due, and not at each input.
 **The heal is more than twice as quick, and still misses its target** of 8 s with no promise broken.
 
@@ -40,7 +38,7 @@ Release builds in turn, on five of 32 virtual cores of an AMD EPYC that ran noth
 | the last of them, s; 44 is the run's end | 44, 21.5, 44 | **12.0, 9.6, 11.4** |
 | timers late, p99, s | 1.7, 1.2, 1.7 | 0.6, 0.4, 0.6 |
 
-In 04b91392 clients that were on time looked less often too, and a look could come after a notice was due. That gave the fuzzer a silent wait, so both were taken back afterwards. The false notices are open: in one that was logged, a holder at home had never been asked.
+In 04b91392 clients that were on time looked less often too, and a look could come after a notice was due. That gave the fuzzer a silent wait, so both were taken back afterwards. [The false notices](bugs/notices-a-late-client-misjudges-a-cut.md) are open.
 
 ## Options
 

@@ -47,6 +47,14 @@ impl Descriptor {
         None
     }
 
+    /// Whether it has had to send anything again, such as its SYN. False if the system does not tell.
+    pub fn has_retransmitted(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        return self.0.upgrade().is_some_and(|open| super::slow_start::has_retransmitted(*open));
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
     /// Sets how long what the socket sends may go unacknowledged.
     #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
     pub fn set_user_timeout(&self, timeout: Duration) {

@@ -16,6 +16,7 @@ use libp2p::{Multiaddr, PeerId, Transport};
 
 use super::NewSockets;
 use super::staggered::or_again;
+use super::turns::in_turn;
 use crate::address::socket_of;
 use crate::{Edge, open_files};
 
@@ -120,7 +121,7 @@ impl Transport for Direct {
             let first = dial_from(PortUse::New)?;
             or_again(first, move || dial_from(PortUse::New).ok(), (self.new_sockets.clone(), socket)).boxed()
         };
-        let dial = self.make_room_for(dial);
+        let dial = self.make_room_for(in_turn(dial).boxed());
         let Some(edge) = &self.edge else { return Ok(dial) };
         // The real handshake runs during the wait, so that its cost is not added to it.
         Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())

@@ -17,13 +17,14 @@ mod staggered;
 pub mod stranger;
 #[cfg(test)]
 mod tests;
+pub mod turns;
 pub mod yamux;
 
 use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures::{AsyncRead, AsyncWrite, TryFutureExt};
+use futures::{AsyncRead, AsyncWrite, FutureExt, TryFutureExt};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
@@ -91,11 +92,12 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let circuits = secure(circuits, noise.clone(), None, budget.clone());
     let new_sockets = NewSockets::default();
     let sockets = new_sockets.clone();
-    let tcp = socket::sockets().map(move |socket, endpoint| {
-        #[cfg(target_os = "linux")]
-        let descriptor = socket.descriptor();
-        #[cfg(not(target_os = "linux"))]
-        let descriptor = Descriptor::default();
+    let in_turn = |socket, _| {
+        let descriptor = socket::descriptor(&socket);
+        turns::before_handshake(move || descriptor.has_retransmitted()).map(|()| io::Result::Ok(socket))
+    };
+    let tcp = socket::sockets().and_then(in_turn).map(move |socket, endpoint| {
+        let descriptor = socket::descriptor(&socket);
         let remote = socket_of(endpoint.get_remote_address());
         let note = move |has_shaken_hands| {
             remote.into_iter().for_each(|remote| sockets.add(remote, descriptor.clone(), has_shaken_hands));

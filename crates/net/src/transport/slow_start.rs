@@ -124,6 +124,10 @@ impl Congestion {
     }
 }
 
+pub(super) fn has_retransmitted(descriptor: RawFd) -> bool {
+    tcp_info(descriptor).is_some_and(|info| info.tcpi_total_retrans > 0)
+}
+
 pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {
     let info = tcp_info(descriptor)?;
     let is_silent = info.tcpi_retransmits >= SILENT_RETRANSMISSIONS

@@ -74,3 +74,19 @@ fn a_long_prompt_on_very_slow_peers_has_its_first_token_in_time() {
     let drafts = Options { drafts: true, ..Options::default() };
     never_show(Symptom::NotExplicit, &[(910371, real()), (920026, drafts)]);
 }
+
+// Known issue: journal/bugs/notices-a-late-client-misjudges-a-cut.md
+#[test]
+#[should_panic(expected = "shows NotExplicit")]
+fn a_late_client_in_a_cut_tells_of_no_hole_that_is_not_there() {
+    let late = Options { late: true, ..Options::default() };
+    never_show(Symptom::NotExplicit, &[(259, late.clone()), (479, late)]);
+}
+
+// Known issue: journal/bugs/notices-a-late-client-misjudges-a-cut.md
+#[test]
+#[should_panic(expected = "shows HiddenHole")]
+fn a_late_client_in_a_cut_tells_of_a_hole_in_time() {
+    let late = Options { late: true, ..Options::default() };
+    never_show(Symptom::HiddenHole, &[(3391, late.clone()), (3122, late)]);
+}

@@ -151,7 +151,7 @@ impl Coverage {
         call.also_ask(sample.iter().chain(&overlooked));
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
         let (proven, control) = self.own_lateness.discount(now, view, &gaps, &adverts, &holders, in_a_hurry);
-        let verdict = proven.map(|holders| roll_call(&gaps, &holders, in_a_hurry));
+        let verdict = proven.map(|holders| view.late_verdict(now, &gaps, &adverts, &holders, in_a_hurry));
         // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
         // can only continue a hole that was elsewhere, so their holders first have a moment.
         let least = if is_lasting { LATELY_SEEN } else { latest };
@@ -207,7 +207,9 @@ impl Coverage {
                 && !is_congested
                 && !view.lag.is_deaf()
         };
-        is_hole.then(|| watch.lacking().unwrap_or(query.blocks))
+        let hole = is_hole.then(|| watch.lacking().unwrap_or(query.blocks));
+        hole.filter(|_| !query.is_told).inspect(|&blocks| view.log_hole(now, blocks));
+        hole
     }
 }
 
@@ -330,6 +332,20 @@ impl View<'_> {
         self.detector.is_suspect(id) && !self.detector.is_expecting(id) && news > asked
     }
 
+    fn log_hole(&self, now: Time, blocks: Span) {
+        let evidence = |(advert, holder): (&Arc<Advert>, Holder)| {
+            let (id, ago) = (advert.contact.id, |at: Option<Time>| at.map(|at| now - at));
+            let (silent, answered) =
+                (ago(self.detector.silent_since(id)), ago(self.detector.last_answer(id)));
+            format!(
+                "{} {:?}, silent for {silent:?}, answered {answered:?} ago",
+                advert.contact.address.0, holder.answer
+            )
+        };
+        let holders = || Vec::from_iter(self.holders(now, &[blocks]).into_iter().map(evidence));
+        tracing::debug!(%blocks, lag = ?self.lag.mean(), holders = ?holders(), "found a hole");
+    }
+
     fn usual_answer(&self) -> Duration {
         2 * self.far_round_trip + UNUSUAL_DELAY
     }
@@ -360,6 +376,23 @@ mod tests {
             View { membership: discovery.membership(), detector, lag, far_round_trip: *far_round_trip };
         let (due, gaps) = view.witnesses(now, &coverage.presences, ALL);
         (due.iter().map(|advert| advert.contact.id).collect(), gaps)
+    }
+
+    #[test]
+    fn a_late_client_takes_no_sample_of_misses_for_a_holder_that_it_is_connected_to() {
+        let mut shared = Shared::knowing((1..=9).map(|name| holder(name, ALL)));
+        let adverts = Vec::from_iter((1..=9).map(|name| shared.advert(name)));
+        let holder = |answer| Holder { span: ALL, answer, coordinates: None };
+        let holders = [vec![holder(Answer::Awaited)], vec![holder(Answer::Missed); 8]].concat();
+        let deserted = |Shared { discovery, detector, lag, .. }: &Shared| {
+            let view =
+                View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
+            view.late_verdict(at(5000), &[ALL], &Vec::from_iter(&adverts), &holders, true).deserted
+        };
+        assert_eq!(deserted(&shared), [ALL]);
+        shared.detector.expect(at(0), id(1), None, None);
+        shared.detector.on_answer(at(20), id(1), Some(at(0)));
+        assert_eq!(deserted(&shared), []);
     }
 
     #[test]
