@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use relay_model::{ModelError, Part};
 use relay_protocol::Span;
 
+use crate::MemberName;
+
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages explain each variant and field")]
@@ -44,6 +46,17 @@ pub enum NetError {
     BadKey { path: PathBuf, source: io::Error },
     #[error("cannot write a new key to {}; choose another file", path.display())]
     NewKey { path: PathBuf, source: io::Error },
+    #[error(
+        "the founder has removed `{0}` from this swarm, so this invitation no longer works; ask for a new one"
+    )]
+    Removed(MemberName),
+    #[error("only the founder of a swarm can invite and remove its members")]
+    NotFounder,
+    #[error(
+        "a member's name has at most {} letters, digits and `.-_@`, begins with a letter or a digit, and is not `founder`",
+        MemberName::MOST_BYTES
+    )]
+    BadName,
     #[error("cannot create a timer; raise the limit on open files")]
     Timer(#[source] io::Error),
     #[error(transparent)]

@@ -36,9 +36,11 @@ impl Code {
         }
         if let Some(error) = cause.downcast_ref() {
             return Some(match error {
-                NetError::OtherModel { .. } | NetError::BadKey { .. } | NetError::NewKey { .. } => {
-                    Code::BadInput
-                }
+                NetError::Removed(_)
+                | NetError::BadName
+                | NetError::OtherModel { .. }
+                | NetError::BadKey { .. }
+                | NetError::NewKey { .. } => Code::BadInput,
                 NetError::Unreachable(_) | NetError::UnknownHost(_) => Code::Unreachable,
                 NetError::NoWeights(_) => Code::NoHolder,
                 _ => Code::Failed,

@@ -19,6 +19,7 @@ mod keyboard;
 mod lab;
 mod lan;
 mod live;
+mod members;
 mod output;
 mod plan;
 mod reference;
@@ -89,6 +90,8 @@ enum Command {
     Batch(batch::Args),
     /// List a swarm's peers, and the holders and free KV cache of each block
     Status(status::Args),
+    /// Invite people by name to a swarm that you have founded with --members, and remove them
+    Members(members::Args),
     /// Say whether a model fits some machines, and about how fast it will be
     Plan(plan::Args),
     /// List the swarms on this local network
@@ -153,6 +156,7 @@ fn main() -> ExitCode {
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
         Command::Batch(args) => batch::run(args, output),
         Command::Status(args) => block_on(status::run(args, output)),
+        Command::Members(args) => block_on(members::run(args, output)),
         Command::Plan(args) => plan::run(args, output),
         Command::Nearby => block_on(lan::mdns::list(output)),
         Command::Key(args) => key::run(args, output),

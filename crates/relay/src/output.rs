@@ -1,11 +1,12 @@
 //! Results go to stdout, as text or as JSON events. Progress goes to stderr.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use clap::builder::BoolishValueParser;
+use console::{Alignment, measure_text_width, pad_str};
 use indicatif::HumanCount;
 use relay_model::ModelInfo;
 use relay_net::{Gap, Peer, peer_name};
@@ -37,10 +38,25 @@ pub enum Event {
         peer: String,
         address: String,
     },
-    /// What `serve --invite` gives to friends.
+    /// What `serve --invite` gives to friends, and `members add` to one member.
     Invitation {
         invitation: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        member: Option<String>,
     },
+    /// A line of `members list`.
+    Member {
+        member: String,
+        invited_ms: Option<u64>,
+        removed_ms: Option<u64>,
+    },
+    /// `members remove` has told so many peers.
+    Removed {
+        member: String,
+        told: usize,
+    },
+    /// `serve` waits to hear who has been removed.
+    CatchingUp,
     /// A swarm on the local network. Private ones name no model.
     Nearby {
         model: Option<String>,
@@ -245,6 +261,22 @@ pub fn outlive_terminal() {
 pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
     let number = number.try_into().unwrap_or(u64::MAX);
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// Lines of cells in columns, of which the first `texts` are set to the left, and the rest to the right.
+pub fn table<const COLUMNS: usize>(lines: &[[String; COLUMNS]], texts: usize) -> impl Display {
+    let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
+    let widths: Vec<_> = (0..COLUMNS).filter_map(widest).collect();
+    fmt::from_fn(move |f| {
+        for line in lines {
+            for (column, cell) in line.iter().enumerate() {
+                let side = if column < texts { Alignment::Left } else { Alignment::Right };
+                write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    })
 }
 
 /// A span as JSON writes it.

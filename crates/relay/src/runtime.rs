@@ -1,6 +1,6 @@
 //! What the commands that use the network run on.
 
-use crate::swarm::keys;
+use crate::swarm::{keys, member_list};
 
 /// A gateway's client is one task, so more threads than a few would only idle.
 const GATEWAY_THREADS: usize = 4;
@@ -24,6 +24,7 @@ fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> any
         tokio::select! {
             result = command => result,
             refusal = keys::until_replaced() => Err(refusal.into()),
+            removed = member_list::until_removed() => Err(removed.into()),
         }
     });
     // A read of stdin, or a long batch, must not hold up the exit.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use console::{Alignment, measure_text_width, pad_str};
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::Model;
@@ -18,7 +17,7 @@ use relay_protocol::{Advert, Circuit, Contact, Cost, Listing, NodeId, PeerState,
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::output::{Output, count, ends, json_line, short_name};
+use crate::output::{Output, count, ends, json_line, short_name, table};
 use crate::swarm::{Invited, WAYS_IN};
 
 #[derive(clap::Args)]
@@ -196,15 +195,7 @@ impl Status {
             .map(String::from);
         let lines: Vec<_> = [heading].into_iter().chain(shown.into_iter().map(Peer::cells)).collect();
         fmt::from_fn(move |f| {
-            let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
-            let widths: Vec<_> = (0..lines[0].len()).filter_map(widest).collect();
-            for line in &lines {
-                for (column, cell) in line.iter().enumerate() {
-                    let side = if column < 5 { Alignment::Left } else { Alignment::Right };
-                    write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
-                }
-                writeln!(f)?;
-            }
+            write!(f, "{}", table(&lines, 5))?;
             if !others.is_empty() {
                 writeln!(f, "  and {}: `--all` lists every one", count(others.len(), "less busy peer"))?;
             }

@@ -40,6 +40,7 @@ use self::yamux::Muxer;
 use self::yamux::session::Session;
 use crate::address::{peer_id, socket_of, source_of};
 use crate::budget::Budget;
+use crate::members::handshake::{Doorkeeper, Revocable, Visit};
 use crate::settings::DIAL_TIMEOUT;
 use crate::{Edge, Identity, SwarmKey, circuit};
 
@@ -85,10 +86,11 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
 ) -> Swarm<B> {
     let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.keys.clone()));
     let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
+    let door = key.and_then(SwarmKey::members).map(|members| Doorkeeper::new(members, identity.id()));
     let (circuits, relay) = circuit::client();
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.
     let circuits = circuits.map(|circuit, _| (circuit, || {}));
-    let circuits = secure(circuits, noise.clone(), None, budget.clone());
+    let circuits = secure(circuits, noise.clone(), door.clone(), None, budget.clone());
     let new_sockets = NewSockets::default();
     let sockets = new_sockets.clone();
     let tcp = socket::sockets().map(move |socket, endpoint| {
@@ -104,12 +106,12 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         (socket, move || note(true))
     });
     let connections = match key {
-        None => secure(tcp, noise, edge.clone(), budget.clone()),
+        None => secure(tcp, noise, door, edge.clone(), budget.clone()),
         Some(key) => {
             let scramble = move |(socket, on_secured), _| {
                 PnetConfig::new(key.0).handshake(socket).map_ok(|socket| (socket, on_secured))
             };
-            secure(tcp.and_then(scramble), noise, edge.clone(), budget.clone())
+            secure(tcp.and_then(scramble), noise, door, edge.clone(), budget.clone())
         }
     };
     let own_port = OwnPort::default();
@@ -133,6 +135,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
 fn secure<T, S, F>(
     sockets: T,
     noise: noise::Noise,
+    door: Option<Doorkeeper>,
     edge: Option<Arc<dyn Edge>>,
     budget: Budget,
 ) -> Connections
@@ -146,8 +149,16 @@ where
 {
     let upgrade = move |(socket, on_secured): (S, F), endpoint: ConnectedPoint| async move {
         let (dialed, source) = (is_dialer(&endpoint), source_of(endpoint.get_remote_address()));
-        let (peer, secured) = noise.shake_hands(negotiate(socket, "/noise", dialed).await?, dialed).await?;
-        let socket = negotiate(secured.counted_in(budget.share(source)), "/yamux/1.0.0", dialed).await?;
+        let (socket, visit) =
+            (negotiate(socket, "/noise", dialed).await?, door.as_ref().map(Doorkeeper::begin));
+        let card = visit.as_ref().map(Visit::card).unwrap_or_default();
+        let (peer, card, secured) = noise.swap_cards(socket, dialed, card).await?;
+        let secured = secured.counted_in(budget.share(source));
+        let admitted = match visit {
+            Some(visit) => Box::pin(visit.admit(&peer, &card, secured, dialed)).await?,
+            None => Revocable::never(secured),
+        };
+        let socket = negotiate(admitted, "/yamux/1.0.0", dialed).await?;
         let session = Session::new(dialed).counted_in(budget.share(source));
         let muxer = StreamMuxerBox::new(Muxer::start(socket, session, edge));
         on_secured();

@@ -240,6 +240,13 @@ impl Channel {
         }
     }
 
+    /// Sends a frame that does not count as use. A channel that has no room for it is about to be dropped.
+    pub(super) fn tell(&mut self, frame: &Frame) {
+        if !self.said_bye && self.outbox.push(frame, None).is_ok() {
+            self.wake();
+        }
+    }
+
     fn write(&mut self, edge: Option<&dyn Edge>) {
         if let Some((stream, _)) = &mut self.stream {
             // A write error is left for the reader to find, so that frames which have already arrived are still
@@ -289,7 +296,7 @@ impl Channel {
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
             // The side that sought a link to a relayed peer need not be the one that dialed it.
             (Frame::Filler, true) => self.keep(),
-            (Frame::Heartbeat(_) | Frame::Unknown, true) => {}
+            (Frame::Heartbeat(_) | Frame::Removal(_) | Frame::Unknown, true) => {}
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,

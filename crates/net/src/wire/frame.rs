@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::dial_limit::Cause;
-use crate::Edge;
+use crate::{Edge, Removal};
 
 const PREFIX_BYTES: usize = 4;
 
@@ -34,6 +34,8 @@ pub enum Frame {
     Date(u64),
     /// Has no meaning, and only keeps TCP from idling. See [`KeepWarm`](crate::KeepWarm).
     Filler,
+    /// The founder has removed a member.
+    Removal(Box<Removal>),
     /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
     #[serde(skip)]
     Unknown,

@@ -10,6 +10,7 @@ mod dial_limit;
 mod frame;
 mod moved;
 mod opener;
+mod removals;
 mod silent;
 mod warnings;
 
@@ -35,7 +36,7 @@ use warnings::Warnings;
 
 use crate::settings::DIAL_TIMEOUT;
 use crate::wakeups::Wakeups;
-use crate::{Edge, KeepWarm, peer_name};
+use crate::{Edge, KeepWarm, Members, peer_name};
 
 /// So many frames are read from one connection before the others have a turn.
 const FRAMES_A_TURN: usize = 64;
@@ -66,6 +67,8 @@ pub enum WireEvent {
 /// All of a node's connections.
 pub struct Wire {
     pub is_client: bool,
+    pub members: Option<&'static Members>,
+    removals_told: usize,
     hello: Hello,
     edge: Option<Arc<dyn Edge>>,
     channels: FxHashMap<ConnectionId, Channel>,
@@ -99,6 +102,8 @@ impl Wire {
     pub fn new(hello: Hello, edge: Option<Arc<dyn Edge>>) -> Wire {
         Wire {
             is_client: false,
+            members: None,
+            removals_told: 0,
             hello,
             edge,
             channels: FxHashMap::default(),
@@ -196,6 +201,7 @@ impl Wire {
             self.dial_limit.on_ended(remote.map_or(Way::Circuit(node), |_| Way::Straight(connection)));
         }
         channel.may_supersede = self.open.contains_key(&node);
+        self.tell_recent_removals(&mut channel);
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);
     }
@@ -229,6 +235,7 @@ impl Wire {
 
     /// Reads and writes the channels that are ready.
     pub fn poll(&mut self, cx: &Context<'_>) {
+        self.tell_removals(cx);
         let mut woken = std::mem::take(&mut self.woken);
         self.wakeups.take(cx, &mut woken);
         for connection in woken.drain(..) {
@@ -308,6 +315,7 @@ impl Wire {
                     }
                 }
                 Poll::Ready(Some(Frame::Date(_) | Frame::Filler | Frame::Unknown)) => {}
+                Poll::Ready(Some(Frame::Removal(removal))) => self.on_removal(*removal)?,
                 Poll::Ready(Some(Frame::Bye)) => {
                     if channel.is_circuit() {
                         self.on_circuit_drained(node);

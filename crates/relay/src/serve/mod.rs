@@ -23,7 +23,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use relay_model::Model;
 use relay_model::device::Device;
-use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
+use relay_net::{Members, NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
@@ -41,6 +41,7 @@ use crate::failure::BadInput;
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::lan::Lan;
+use crate::members::{keep_way_in, tell_waits};
 use crate::output::{Event, Output, ends};
 use crate::swarm::{Fallback, Invited, Memory, Swarm};
 use crate::system::{self, StopSignals};
@@ -58,6 +59,14 @@ pub struct Args {
     /// Print an invitation for friends. A founder also makes its swarm private, and listens on 0.0.0.0:4001
     #[arg(long, env = "RELAY_INVITE", value_parser = clap::builder::BoolishValueParser::new())]
     invite: bool,
+    /// Found a swarm as with --invite, but give each person an invitation of their own, with `relay members`
+    #[arg(long, env = "RELAY_MEMBERS", value_parser = clap::builder::BoolishValueParser::new())]
+    members: bool,
+    /// In a swarm with members, serve even if nobody can say who was removed while this peer was away
+    // It lets two members go on with nobody else online. It is off since the other may be the one who was removed, so give it
+    // only if you know that they were not. See journal/members.md.
+    #[arg(long, env = "RELAY_ASSUME_CURRENT", value_parser = clap::builder::BoolishValueParser::new())]
+    assume_current: bool,
     #[command(flatten)]
     device: DeviceFlag,
     /// What to call this peer on dashboards and in `relay status`
@@ -113,6 +122,7 @@ enum Priority {
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let args = Args { invite: args.invite || args.members, ..args };
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -123,7 +133,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;
     let Home { data, mut memory, model, founds_by_invitation, key_file } =
-        Home::open(args.data.as_deref(), args.invite, &mut swarm, output)?;
+        Home::open(args.data.as_deref(), args.invite, args.members, &mut swarm, output)?;
+    let members = swarm.key.and_then(SwarmKey::members);
+    ensure!(
+        !args.members || members.is_some_and(Members::is_founder),
+        BadInput(
+            "--members founds a swarm, so give it no other's invitation, key or --data; is RELAY_JOIN set?"
+                .into()
+        )
+    );
+    members.filter(|_| args.assume_current).inspect(|members| members.assume_current());
     if args.die_with_parent && data.is_none() {
         memory = Memory::default();
     }
@@ -190,7 +209,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
     output.event(&Event::listening(&peer))?;
     let (model, address) = (&node.model.info().name, peer.join_address());
-    if let Some(invitation) = &invitation {
+    if let Some((invitation, members)) = invitation.as_ref().zip(members) {
+        keep_way_in(invitation, &node, swarm.key_file.as_deref(), output);
+        output.note(format_args!("In a swarm that runs {model}, as `{}`.", members.own_name()));
+        let data =
+            args.data.iter().filter(|_| members.is_founder()).map(|it| format!(" --data {}", it.display()));
+        let data = String::from_iter(data);
+        output.note(format_args!(
+            "The founder invites each person, and herself, with `relay members add NAME{data}`."
+        ));
+    } else if let Some(invitation) = &invitation {
         output.note(format_args!("In a swarm that runs {model}."));
         door::invite(invitation, key_file.as_deref(), output)?;
         if swarm.is_invited() && node.key.is_some() {
@@ -241,13 +269,14 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
-    let invite_again = door.invite_again(&node, &peer, output);
+    let invite_again = door.invite_again(&node, &peer, swarm.key_file.clone(), output);
     let result = tokio::select! {
         result = follow(peer, fetches, signals, contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
         Err(error) = invite_again, if args.invite => Err(error.into()),
+        Err(error) = tell_waits(members, output) => Err(error.into()),
         () = door.keep_open(mover, output) => Ok(()),
     };
     door.close().await;

@@ -8,6 +8,7 @@ mod flags;
 pub mod founder;
 mod invitation;
 pub mod keys;
+pub mod member_list;
 mod memory;
 mod pin;
 
@@ -28,6 +29,7 @@ use relay_protocol::Strategy;
 
 pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
+use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
 pub use self::pin::Label;
 use crate::device::{DeviceFlag, Work};
@@ -147,6 +149,10 @@ impl Swarm {
     ) -> anyhow::Result<(NodeOptions, bool)> {
         let (key, weights) = (self.key, self.weights_dir());
         memory.check_key(key)?;
+        if let Some(files) = key.and_then(|key| MemberFiles::of(key, self.key_file.as_deref(), memory.data()))
+        {
+            self.timed(files.catch_up(&self.join, &memory.peers())).await?;
+        }
         let ours = match (opened, &self.model) {
             (Some(model), _) => Some(model),
             (None, Some(spec)) => Some(self.open_as_volunteer(spec, memory, key).await?),
