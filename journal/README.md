@@ -134,6 +134,7 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
