@@ -167,13 +167,16 @@ async fn a_peer_that_wakes_computes_nothing_until_two_members_have_answered() {
     drop(hers);
     bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
 
-    let client = Client::start(options(eve, &[&his])).unwrap();
-    let mut session = client.generate(Request::new(vec![1, 2, 3], 1, Sampling::new(7, 0.0)));
-    while !matches!(session.next().await.unwrap(), SessionEvent::Stalled(_)) {}
+    let token = async || {
+        let client = Client::start(options(eve, &[&his])).unwrap();
+        let mut session = client.generate(Request::new(vec![1, 2, 3], 1, Sampling::new(7, 0.0)));
+        while !matches!(session.next().await.unwrap(), SessionEvent::Token { .. }) {}
+    };
+    assert!(timeout(Duration::from_secs(3), token()).await.is_err());
     assert_eq!(his.monitor().report().await.unwrap().tally.block_positions, 0);
 
     assert!(is_let_in(SwarmKey::of(carol), &his).await);
-    while !matches!(session.next().await.unwrap(), SessionEvent::Token { .. }) {}
+    token().await;
 }
 
 #[tokio::test]

@@ -199,6 +199,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     memory.pin_place(&peer, place.listen, place.announce, place.announce_text, place.lan)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
+    if let Some(invitation) = invitation.as_ref().filter(|_| members.is_some()) {
+        keep_way_in(invitation, &node, swarm.key_file.as_deref(), output);
+    }
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
         for target in named.chain(invitation.as_ref().and_then(|it| it.targets().next())) {
@@ -209,8 +212,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
     output.event(&Event::listening(&peer))?;
     let (model, address) = (&node.model.info().name, peer.join_address());
-    if let Some((invitation, members)) = invitation.as_ref().zip(members) {
-        keep_way_in(invitation, &node, swarm.key_file.as_deref(), output);
+    if let Some(members) = members.filter(|_| args.invite) {
         output.note(format_args!("In a swarm that runs {model}, as `{}`.", members.own_name()));
         let data =
             args.data.iter().filter(|_| members.is_founder()).map(|it| format!(" --data {}", it.display()));

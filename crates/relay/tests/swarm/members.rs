@@ -34,9 +34,7 @@ impl Ada {
     }
 
     fn found(&self) -> Node {
-        let mut node = self.machine.serve(&format!("--members {}", self.flags));
-        node.process.until(|line| line.is("offer"));
-        node
+        self.machine.serve(&format!("--members {}", self.flags))
     }
 
     fn add<const N: usize>(&self, names: [&str; N]) -> [String; N] {
