@@ -70,6 +70,7 @@ Read these first, in this order.
 | [detours](detours.md) | links are kept, and relayed peers pass circuits on, when no relay is left |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
+| [narrow-paths](narrow-paths.md) | a socket that is stuck on a large segment has the next connection write small ones |
 | [slow-start](slow-start.md) | on Linux, a socket has Reno until its first loss or long queue, since HyStart made replays crawl |
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |

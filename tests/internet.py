@@ -137,6 +137,11 @@ class Internet:
         """Drops all its packets in silence: no reset, no ICMP."""
         self.core.ip(*(f"rule {verb} priority 1 {way} {machine.public_ip} blackhole" for way in ("from", "to")))
 
+    def narrow(self, machine, mtu):
+        """Drops its larger packets in silence, both ways."""
+        drops = "".join(f"ip {way} {machine.public_ip} meta length > {mtu} drop; " for way in ("saddr", "daddr"))
+        self.core.run("nft", "-f", "-", input=f"table ip narrow {{ chain passing {{ type filter hook forward priority filter; {drops}}}; }}")
+
     def heal(self, machine):
         self.cut(machine, "delete")
 

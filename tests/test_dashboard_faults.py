@@ -318,3 +318,63 @@ def test_a_question_that_is_entered_while_the_page_connects_joins_no_unseen_conv
     page.get_by_label("Prompt").press("Enter")
     page.unroute_all(behavior="ignoreErrors")
     expect(page.locator(".question")).to_have_text(["two"])
+
+
+def test_while_the_gateway_is_down_the_warning_stays_and_the_chat_is_legible(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    held = []
+    page.route("**/swarm", lambda call: (held.append(call), len(held) == 1 and call.abort()))
+    expect(page.locator("#health")).to_have_text("No answer from the gateway")
+    page.get_by_label("Find peers").fill("ada")
+    assert page.locator("#peers tr").count() == 1 and page.inner_text("#health") == "No answer from the gateway"
+    opacity = "function seen(one) { return one ? getComputedStyle(one).opacity * seen(one.parentElement) : 1 }"
+    assert page.eval_on_selector(".answer", opacity) == 1 > page.eval_on_selector("#peers", opacity)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_question_names_the_holder_that_verifying_lacks_and_outlasts_the_gateway_s_refusal(swarm, page):
+    for blocks in ["0..4", "0..4", "4..8"]:
+        swarm.serve(blocks)
+    page.goto(swarm.gateway("--verify --stall-timeout 1").url)
+    expect(page.locator("#health")).to_have_text("Verifying needs one more holder of 4..8")
+    page.get_by_label("Tokens").fill("3")
+    button(page, "Run").click()
+    expect(page.locator("#hindrance")).to_have_text("Waiting: verifying needs one more holder of 4..8")
+    expect(page.locator("#story")).to_contain_text("Still waiting")
+    swarm.serve("4..8")
+    expect(page.locator("#story")).to_contain_text("Done")
+    assert len(page.inner_text(".answer").split()) == 3
+
+
+def test_conversations_that_begin_alike_can_be_told_apart(actor, page):
+    open_chat(page, actor.url).get_by_label("Tokens").fill("1")
+    page.get_by_label("Temperature").fill("0.75")
+    type_in(page, "one")
+    for _ in range(2):
+        say(page, button(page, "Regenerate").click)
+    expect(page.locator("#chats option")).to_have_text(["(3) one", "(2) one", "one"])
+
+
+def test_a_full_context_and_a_changed_key_are_told_in_a_person_s_words(actor_folder, page):
+    with Swarm(actor_folder) as swarm:
+        swarm.serve("0..8")
+        page.goto(swarm.gateway("--api-key sesame").url)
+        page.get_by_label("API key").fill(" sesame ")
+        button(page, "Unlock").click()
+        expect(button(page, "Send")).to_be_visible()
+        type_in(page, "one two " * 100_000)
+        expect(page.locator(".turn footer").last).to_contain_text("Shorten it, or start a new chat")
+        page.evaluate("sessionStorage.setItem('key', 'barley')")
+        type_in(page, "one")
+        expect(page.locator(".turn footer").last).to_contain_text("Enter another at the top of the page")
+        expect(page.get_by_label("API key")).to_be_visible()
+
+
+def test_thoughts_can_be_read_while_they_are_streamed(actor, page):
+    thought = {"choices": [{"token_ids": [1], "delta": {"reasoning_content": "Let me <b>see"}}]}
+    open_chat(page, actor.url).evaluate(STALL, f"data: {json.dumps(thought)}\n\n" * 2)
+    button(page, "Send").click()
+    page.get_by_text("Thoughts").click()
+    expect(page.locator(".thoughts p")).to_have_text("Let me <b>see" * 2, use_inner_text=True)
+    expect(page.locator(".answer")).to_be_empty()
+    expect(button(page, "Stop")).to_be_visible()

@@ -284,3 +284,26 @@ def test_the_start_token_is_left_out_wherever_that_is_asked(striver, add, positi
 
 def ollama_raw(gateway, **fields):
     return post(gateway, "/api/generate", prompt="abc", raw=True, stream=False, num_predict=1, **fields)["prompt_eval_count"]
+
+
+def test_a_whole_number_may_have_a_point(striver):
+    def answers(four):
+        fields = {"max_tokens": four, "top_k": four, "seed": four, **LONG}
+        return [
+            post(striver, "/v1/chat/completions", messages=HELLO, **fields).get("choices"),
+            post(striver, "/v1/completions", prompt=[four, 5], n=four, **fields).get("choices"),
+            ollama(striver, num_predict=four, top_k=four, seed=four).get("digest"),
+        ]
+
+    assert answers(4.0) == answers(4) and all(answers(4))
+    assert answers(4.5) == [None] * 3
+
+
+def test_answers_have_all_that_the_libraries_types_and_codex_require(striver):
+    response = striver.openai.responses.create(model=str(striver.openai.models.list().data[0].id), input="Hi", max_output_tokens=4)
+    assert type(response).model_validate(response.to_dict()).usage.input_tokens_details.to_dict()["cache_write_tokens"] == 0
+    refusal = request(f"{striver.url}/v1/responses/{response.id}?stream=true")
+    assert (refusal.status, json.load(refusal)["error"]["param"]) == (400, "stream")
+    [model] = striver.anthropic.models.list().data
+    type(model).model_validate(model.to_dict())
+    assert [*map(int, json.load(request(f"{striver.url}/api/version"))["version"].split("."))] >= [0, 13, 4]

@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 635
+## Fixed: 639
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -233,6 +233,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
+- [The page hid warnings, and gave up a question that waited for a holder](dashboard-waits-and-warnings.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
@@ -295,6 +296,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three parts of a request changed or vanished with no word](gateway-small-changes-on-the-way-in.md)
 - [Ten times the turns of a stored conversation took 94 times the disk](gateway-stored-responses-grow-with-the-square.md)
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
+- [Four small mismatches with other programs](gateway-strict-clients-are-refused.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [The model's thoughts came back as the user's words, or not at all](gateway-thoughts-came-back-as-the-users-words.md)
 - [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
@@ -472,7 +474,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that joined from behind its founder's router announced only its address at home](net-a-housemate-announces-its-home-address.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
+- [A path that drops large packets was called a full swarm](net-a-narrow-path-is-called-a-full-swarm.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
+- [A gateway whose machine got another address refused its next request](net-a-new-address-refuses-a-request.md)
 - [A peer that had joined at `localhost` was lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A peer that joined at `localhost` told other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)

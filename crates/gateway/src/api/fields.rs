@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use tokio::sync::OwnedSemaphorePermit;
@@ -128,9 +129,14 @@ impl Fields {
     }
 
     fn take_as<T: DeserializeOwned>(&mut self, name: &str, blamed: &str) -> Result<Option<T>, ApiError> {
-        let value = self.values.shift_remove(name).unwrap_or_default();
+        let mut value = self.values.shift_remove(name).unwrap_or_default();
         let is_empty = is_empty(&value);
-        serde_json::from_value(value)
+        // Where a number may have a fraction it stays as it was written, as in a schema.
+        Deserialize::deserialize(&value)
+            .or_else(|_| {
+                drop_points(&mut value);
+                serde_json::from_value(value)
+            })
             .or_else(|error| if is_empty { Ok(None) } else { Err(ApiError::bad_field(blamed, error)) })
     }
 
@@ -206,6 +212,21 @@ impl Fields {
         match self.values.iter().find(matters) {
             Some((name, _)) => Err(ApiError::unsupported(name)),
             None => Ok(()),
+        }
+    }
+}
+
+/// Makes an integer of each whole number that was written with a point, as pandas and sliders write them.
+fn drop_points(json: &mut Value) {
+    /// A larger float may have been rounded.
+    const EXACT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+    match json {
+        Value::Array(items) => items.iter_mut().for_each(drop_points),
+        Value::Object(fields) => fields.values_mut().for_each(drop_points),
+        _ => {
+            if let Some(whole) = json.as_f64().filter(|it| it.fract() == 0.0 && it.abs() < EXACT) {
+                *json = (whole as i64).into();
+            }
         }
     }
 }

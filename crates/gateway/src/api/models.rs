@@ -41,7 +41,7 @@ fn describe(model: &Model) -> Value {
     json!({
         "id": model.name,
         "object": "model", "created": 0, "owned_by": "relay",
-        "type": "model", "created_at": "1970-01-01T00:00:00Z", "display_name": model.name,
+        "type": "model", "created_at": "1970-01-01T00:00:00Z", "display_name": model.name, "lifecycle": "active",
         "context_length": model.context, "blocks": model.blocks, "width": model.width, "vocabulary": model.vocabulary,
         "default_sampling": {
             "temperature": temperature, "top_k": top_k, "top_p": top_p, "min_p": min_p, "repetition_penalty": repetition_penalty,

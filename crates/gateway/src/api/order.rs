@@ -141,7 +141,7 @@ pub fn limit(fields: &mut Fields, own: Named<Option<u32>>) -> Result<Named<Optio
 
 /// Whether a request says that it wants no limit, which is not the same as naming none.
 pub fn lifts_limit(fields: &Fields) -> bool {
-    LIMIT_NAMES.iter().filter_map(|name| fields.peek(name)?.as_i64()).any(i64::is_negative)
+    LIMIT_NAMES.iter().filter_map(|name| fields.peek(name)?.as_f64()).any(|limit| limit < 0.0)
 }
 
 /// Checks a prompt, and the number of tokens that may follow it.

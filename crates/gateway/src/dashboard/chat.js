@@ -165,7 +165,7 @@ async function ask(content, index) {
   const settings = { max_tokens: numberIn(form.tokens), temperature: numberIn(form.temperature) };
   const [path, prompt] = model.chats ? ["v1/chat/completions", { messages }] : ["v1/completions", { prompt: content }];
   const run = new Run(model, page, turn, form.sabotage.checked);
-  await run.follow(stream(path, { ...settings, ...prompt }, running.signal), running.signal);
+  await run.follow(() => stream(path, { ...settings, ...prompt }, running.signal), running.signal);
   if (isBranch && run.isWhole && cut.length === 2) chat.id = before.id;
   const isFruitless = isBranch && !run.isWhole && !hasWords(turn.message);
   if (!isFruitless) await save();
@@ -184,7 +184,14 @@ async function ask(content, index) {
 
 function showControls() {
   const others = model.chats ? history.saved() : [];
-  const titled = ({ id, messages }) => html("option", { value: id }, messages[0]?.content.slice(0, 60) ?? "New chat");
+  const title = ({ messages }) => messages[0]?.content.slice(0, 60) ?? "New chat";
+  // Those that begin alike are numbered, the oldest first.
+  const [numbers, counts] = [new Map(), new Map()];
+  for (const other of others.toReversed()) {
+    counts.set(title(other), (counts.get(title(other)) ?? 0) + 1);
+    numbers.set(other.id, counts.get(title(other)));
+  }
+  const titled = (it) => html("option", { value: it.id }, (numbers.get(it.id) > 1 ? `(${numbers.get(it.id)}) ` : "") + title(it));
   $("#chats").replaceChildren(...[chat, ...others.filter(({ id }) => id !== chat.id)].map(titled));
   $("#chats").hidden = others.length === 0;
   $("#clear").hidden = $("#forget").hidden = !model.chats || chat.messages.length === 0;

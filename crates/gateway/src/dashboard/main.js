@@ -47,22 +47,24 @@ async function poll() {
 
 function draw() {
   if (!picture) return;
-  const { model, activity, has_buttons, unlisted, is_partial } = picture;
+  const { model, activity, has_buttons, must_verify, unlisted, is_partial } = picture;
   const peers = picture.peers.filter(({ peer }) => !killed.has(peer));
   const serving = peers.filter((peer) => peer.state === "serving");
   const holders = Array.from({ length: model.blocks }, (_, block) =>
     serving.filter((peer) => holds(peer, block)).concat(unlisted?.blocks[block] ?? []),
   );
-  const unheld = holes(holders).map(span);
+  const [unheld, sole] = [1, must_verify ? 2 : 1].map((needed) => holes(holders, needed).map(span).join(", "));
 
   write($("#model"), model.name);
-  if (unheld.length > 0) showHealth(`No holder for ${unheld.join(", ")}`, "bad");
-  else showHealth(`All ${model.blocks} blocks are held`, "");
+  const lack = unheld ? `No holder for ${unheld}` : sole && `Verifying needs one more holder of ${sole}`;
+  // An old picture must not replace the warning that it is old.
+  if (!document.body.classList.contains("offline")) showHealth(lack || `All ${model.blocks} blocks are held`, lack && "bad");
   write($("#missing"), picture.missing ?? "");
   write($("#route"), session.chain.map(([peer, ...blocks]) => `${name(peer)} ${span(blocks)}`).join(" → "));
   // A request with no chain has no stream yet, in which the gateway could say so.
-  const isHeldUp = session.state === "running" && session.chain.length === 0 && unheld.length > 0;
-  write($("#hindrance"), isHeldUp ? `Waiting: nobody holds ${unheld.join(", ")}` : "");
+  const isHeldUp = session.state === "running" && session.chain.length === 0 && lack;
+  const cause = unheld ? `nobody holds ${unheld}` : `verifying needs one more holder of ${sole}`;
+  write($("#hindrance"), isHeldUp ? `Waiting: ${cause}` : "");
   write($("#excerpt"), unlisted ? `${number(unlisted.peers)} more are not shown: search to find one` : "");
   drawTiles({ peers, activity, unlisted, is_partial }, holders);
   drawMap(model.blocks, withAbsent(peers), holders, { ...session, label: name });
@@ -159,7 +161,7 @@ $("nav").onclick = async (event) => {
 };
 $("#login").onsubmit = (event) => {
   event.preventDefault();
-  useKey(event.target.key.value);
+  useKey(event.target.key.value.trim());
 };
 // Until the gateway has answered, there is nobody to ask.
 $("#ask").onsubmit = (event) => {

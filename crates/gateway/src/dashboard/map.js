@@ -35,10 +35,10 @@ export function drawMap(blocks, peers, holders, session) {
 }
 
 /** The runs of blocks that have no holder. */
-export function holes(holders) {
+export function holes(holders, needed = 1) {
   const runs = [];
   holders.forEach((peers, block) => {
-    if (headcount(peers) > 0) return;
+    if (headcount(peers) >= needed) return;
     if (runs.at(-1)?.[1] === block) runs.at(-1)[1] += 1;
     else runs.push([block, block + 1]);
   });

@@ -86,6 +86,7 @@ async fn picture(State(app): State<Arc<App>>, sought: Option<Path<String>>) -> J
         // A model that never ends a text has random weights, and writes no prose.
         "model": {"name": model.name, "blocks": model.blocks, "context": model.context, "chats": !model.end_tokens.is_empty()},
         "missing": missing.map(|gap| gap.to_string()),
+        "must_verify": app.options.verify == Some(true),
         "has_buttons": app.options.buttons.is_some(),
         "join": app.invitation,
         "peers": peers.iter().map(describe).collect::<Value>(),

@@ -9,6 +9,15 @@ export const session = { state: "idle", chain: [], replacements: new Set() };
 /** When the page is to kill a peer itself: early enough for a short answer, late enough to see the chain first. */
 const KILL_AT_TOKEN = 24;
 
+/** The rest before a question that found no holder is asked again. */
+const RETRY_MS = 1000;
+
+/** The gateway's own words for these are meant for programmers. */
+const FAILURES = {
+  context_length_exceeded: "this is more text than the swarm can take at once. Shorten it, or start a new chat",
+  invalid_api_key: "the gateway does not take this key. Enter another at the top of the page",
+};
+
 const STALLS = {
   repairing: () => "Stalled: repairing the chain",
   no_holder: (blocks) => `Stalled: nobody holds ${span(blocks)}`,
@@ -30,7 +39,8 @@ export class Run {
     Object.assign(this, { model, page, turn, sabotages });
   }
 
-  async follow(messages, signal) {
+  /** `ask` sends the request, and gives its stream. */
+  async follow(ask, signal) {
     for (const part of ["#story", "#progress"]) $(part).replaceChildren();
     this.change({ state: "running", chain: [], replacements: new Set() });
     // A browser that leaves the page breaks its requests off before `pagehide`, with the error of a broken network.
@@ -38,20 +48,34 @@ export class Run {
     const leave = () => (isLeaving = true);
     addEventListener("beforeunload", leave);
     try {
-      for await (const message of messages) {
-        if (message.event) this.onNotice(message);
-        else this.onChunk(message);
-      }
+      await this.read(ask);
     } catch (error) {
       // That is how browsers report any trouble of the network.
       const broken = isLeaving ? NOTES.unfinished : "Failed: the connection to the gateway broke";
-      const failure = error instanceof TypeError ? broken : `Failed: ${error.message}`;
+      const failure = error instanceof TypeError ? broken : `Failed: ${FAILURES[error.code] ?? error.message}`;
       this.turn.message.note = signal.aborted ? NOTES.stopped : failure;
       this.tell(this.turn.message.note, signal.aborted ? "" : "bad");
     }
     removeEventListener("beforeunload", leave);
     this.showPace();
     this.change({ state: "ended" });
+  }
+
+  /** The gateway refuses a question that has found no holder in half a minute. Here it waits until the user stops it. */
+  async read(ask) {
+    for (let told = ""; ; await new Promise((resolve) => setTimeout(resolve, RETRY_MS))) {
+      try {
+        for await (const message of ask()) {
+          if (message.event) this.onNotice(message);
+          else this.onChunk(message);
+        }
+        return;
+      } catch (error) {
+        if (error.code !== "no_holder" || this.tokens > 0) throw error;
+        if (told !== error.message) this.tell(`Still waiting: ${(told = error.message)}`, "bad");
+        this.change({ state: "running", chain: [] });
+      }
+    }
   }
 
   onNotice({ event, chain, peer, reason, blocks, lacks, done, total, left_s }) {

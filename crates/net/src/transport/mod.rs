@@ -5,6 +5,8 @@ mod direct;
 pub mod loopback;
 #[cfg(target_os = "linux")]
 pub mod lossy;
+#[cfg(target_os = "linux")]
+mod narrow;
 pub mod noise;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod puppet;

@@ -17,7 +17,7 @@ use libp2p::tcp::tokio::TcpStream;
 use nix::libc;
 use socket2::{SockRef, Socket};
 
-use super::{Acknowledged, Descriptor, Progress, lossy};
+use super::{Acknowledged, Descriptor, Progress, lossy, narrow};
 use crate::settings::{SILENCE, SILENT_RETRANSMISSIONS, SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 /// The slow start threshold of a connection that has met no congestion.
@@ -35,6 +35,7 @@ pub struct Stream {
     /// How many bytes it has been given since it last looked.
     unseen_bytes: usize,
     control: lossy::Control,
+    path: Option<narrow::Path>,
 }
 
 impl Stream {
@@ -43,7 +44,8 @@ impl Stream {
         let options = SockRef::from(&socket.0);
         let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
         let descriptor = Arc::new(socket.0.as_raw_fd());
-        Stream { descriptor, socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual }
+        let path = narrow::Path::of(&socket.0);
+        Stream { descriptor, socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual, path }
     }
 
     pub fn descriptor(&self) -> Descriptor {
@@ -69,9 +71,12 @@ impl Stream {
 impl AsyncWrite for Stream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.watch_slow_start(bytes.len());
-        let Stream { socket, has_left_cubic, control, .. } = self.get_mut();
+        let Stream { socket, has_left_cubic, control, path, .. } = self.get_mut();
         control.before_write(Instant::now, &SockRef::from(&socket.0));
-        let written = Pin::new(&mut *socket).poll_write(cx, bytes);
+        let written = match path {
+            Some(path) => path.poll_write(cx, &socket.0, bytes),
+            None => Pin::new(&mut *socket).poll_write(cx, bytes),
+        };
         if written.is_pending() && !*has_left_cubic {
             let has_lost_packets = |it: &Socket| Congestion::of(it).is_some_and(|it| it.retransmissions > 0);
             control.on_full(Instant::now(), &SockRef::from(&socket.0), has_lost_packets);
@@ -89,12 +94,10 @@ impl AsyncWrite for Stream {
 }
 
 impl AsyncRead for Stream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut [u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let Stream { socket, path, .. } = self.get_mut();
+        path.as_mut().map_or(Ok(()), |path| path.poll_stuck(cx, &socket.0))?;
+        Pin::new(socket).poll_read(cx, buffer)
     }
 }
 
@@ -126,10 +129,12 @@ impl Congestion {
 
 pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {
     let info = tcp_info(descriptor)?;
-    let is_silent = info.tcpi_retransmits >= SILENT_RETRANSMISSIONS
+    // A socket whose address or route is gone sends nothing, and probes as if the other side's window were closed. Probes count
+    // until one is answered, as it is by a machine whose process merely does not read.
+    let is_silent = info.tcpi_retransmits.max(info.tcpi_probes) >= SILENT_RETRANSMISSIONS
         && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE;
-    Some(match info.tcpi_unacked {
-        0 => Acknowledged::All,
+    Some(match (info.tcpi_unacked, info.tcpi_notsent_bytes) {
+        (0, 0) => Acknowledged::All,
         _ if is_silent => {
             Acknowledged::Nothing { round_trip: Duration::from_micros(info.tcpi_min_rtt.into()) }
         }
@@ -149,7 +154,7 @@ pub(super) fn progress(descriptor: RawFd) -> Option<Progress> {
 }
 
 #[allow(unsafe_code, reason = "no library wraps this option")]
-fn tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
+pub(super) fn tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` is all integers, and `value` points to `length` bytes. The call changes nothing else, whatever the descriptor.
     unsafe {

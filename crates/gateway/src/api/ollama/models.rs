@@ -12,8 +12,8 @@ use crate::api::{Fields, order};
 use crate::app::App;
 use crate::error::ApiError;
 
-/// Programs turn features off for an old Ollama. This one had thoughts, schemas and streamed tool calls.
-const IMITATED_VERSION: &str = "0.9.0";
+/// Programs turn features off for an old Ollama, or refuse it. This one had `/v1/responses` and `/v1/messages`.
+const IMITATED_VERSION: &str = "0.14.0";
 const NO_DATE: &str = "1970-01-01T00:00:00Z";
 
 pub async fn version() -> Json<Value> {

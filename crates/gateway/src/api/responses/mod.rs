@@ -4,7 +4,7 @@ mod input;
 mod tools;
 
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, RawQuery};
 use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -62,7 +62,17 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     .await
 }
 
-pub async fn retrieve(caller: Caller, Path(id): Path<String>) -> Result<Response, ApiError> {
+pub async fn retrieve(
+    caller: Caller,
+    Path(id): Path<String>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, ApiError> {
+    if query.unwrap_or_default().split('&').any(|pair| pair.eq_ignore_ascii_case("stream=true")) {
+        return Err(ApiError::bad_field(
+            "stream",
+            "a stored response has no events; ask for it without this",
+        ));
+    }
     let Caller { app, owner, charge, .. } = caller.clone();
     let body = caller.compute(move |_| app.responses.body(owner, &id, &charge)).await??;
     Ok(Answer::of_kind(Answer::JSON, body, caller.charge).into_response())
@@ -247,7 +257,7 @@ impl ResponseObject {
         if let Some(end) = &self.output.whole.end {
             let Usage { prompt, cached, generated, thought } = end.usage;
             response["usage"] = json!({
-                "input_tokens": prompt, "input_tokens_details": {"cached_tokens": cached},
+                "input_tokens": prompt, "input_tokens_details": {"cached_tokens": cached, "cache_write_tokens": 0},
                 "output_tokens": generated, "output_tokens_details": {"reasoning_tokens": thought},
                 "total_tokens": prompt + generated,
             });
