@@ -61,9 +61,11 @@ def so_it_does_where_the_holder_s_own_link_refuses_them(world):
     founder, laptop = found(world, f"--model {MODEL} --blocks 0..8"), server(world)
     world.until_served(laptop, [founder])
     post = gateway_on(world, laptop)
-    expected = post("hidden_states", prompt=PROMPT)
+    # A long prompt would get an ICMP error on its way in.
+    states = lambda: post("hidden_states", prompt=PROMPT[:40], blocks=[*range(8)])
+    expected = states()
     world.internet.core.ip("link set link1 mtu 1280")
-    assert post("hidden_states", prompt=PROMPT) == expected
+    assert states() == expected
 
 
 def a_volunteer_behind_a_narrow_path_gets_its_weights(world):
