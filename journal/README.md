@@ -127,7 +127,9 @@ Read these first, in this order.
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
-| [card-and-memory](card-and-memory.md) | the CPU has places in that ring too, if the user asks for both memories |
+| [card-and-memory](card-and-memory.md) | experts in memory, and then whole blocks, if the user asks for both memories |
+| [gpu-slabs](gpu-slabs.md) | one kernel for every other format, from the CPU's layout |
+| [gpu-gemma-and-qwen](gpu-gemma-and-qwen.md) | tables for each kind of attention, and recurrent states that stay on the CPU |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 

@@ -14,7 +14,7 @@ A prototype showed that the CPU's bits can be had all the same. It saw lavapipe 
 | question | taken | not taken |
 | --- | --- | --- |
 | one source | CUDA C without templates, lambdas and references. A header of 60 lines makes Slang read it, and turns each `float` into an exact `real` | Slang for both, as in the prototype: it would have replaced CUDA's kernels without a timing. Two copies: latent attention would have been written twice. Translating the PTX: its shuffles lie in branches, where Vulkan allows no barrier |
-| sums across lanes | `exchange`: a shuffle in CUDA, shared memory in Vulkan | subgroup shuffles, which need 32 lanes. Lavapipe has 8, so CI would not run what ships. This is the first thing to time on a card |
+| sums across lanes | `exchange`: a shuffle in CUDA. In Vulkan a shuffle within a subgroup, and shared memory beyond it. Lavapipe has 8 lanes, so CI runs both | shared memory alone, as at first, which takes two barriers of the whole block for each exchange |
 | quantised products | a kernel of its own, on dot products of four bytes, over CUDA's layout of weights | cooperative matrices, which lavapipe 22 lacks |
 | what the driver gets wrong | a probe runs 65,536 cases of ten operations, first trusting nothing, and then keeps each of three trusts with which none is wrong | the properties that a driver reports: none says whether it fuses |
 | quotients and roots | always in integers | correcting the driver's, which rests on a bound that no driver here could test |

@@ -177,6 +177,14 @@ calls! {
         Ok(())
     }
 
+    fn cuMemHostRegister_v2(_start: usize, _bytes: usize, _flags: u32) -> Status {
+        Ok(())
+    }
+
+    fn cuMemHostUnregister(_start: usize) -> Status {
+        Ok(())
+    }
+
     fn cuMemsetD8_v2(to: u64, byte: u8, bytes: usize) -> Status {
         memory().bytes(to, bytes).map_err(illegal)?.fill(byte);
         Ok(())

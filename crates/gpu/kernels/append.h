@@ -52,7 +52,7 @@ FN Pair finished_pair(AppendArgs a, int pair, float scale) {
         if (!is_query && a.key_bias != nullptr) given[i] = given[i] + a.key_bias[at];
         both.at[i] = at;
     }
-    float2 turn = a.turns[BLOCK_X * a.pairs + min(pair, a.pairs - 1)];
+    float2 turn = a.turns[BLOCK_X * a.pairs + max(min(pair, a.pairs - 1), 0)];
     FOR(i, 2) {
         float y = is_value || !turns ? given[i] : i == 1 ? given[1] * turn.y + given[0] * turn.x : given[0] * turn.y - given[1] * turn.x;
         both.of[i] = bounded(y, is_query ? MOST_ATTENDED : 65504.0f);

@@ -2,16 +2,17 @@
 
 use crate::Result;
 use crate::attention::Attention;
-use crate::block::{Block, Head};
+use crate::block::{Block, Head, Memory};
 use crate::geometry::Geometry;
 use crate::kernels::Kernels;
 use crate::network::Network;
 use crate::pages::{Pool, SLAB_BYTES};
 use crate::pass::{Buffers, Pass, Scratch, Sizes};
+use crate::recurrent::{Recurrent, Run};
 use crate::tables::{MOST_GATHERED_BYTES, MOST_SCORE_BYTES, Tables};
 use crate::tiling::Tiling;
 use relay_model::KvFormat;
-use relay_model::device::{Config, DeviceLane, LayerConfig};
+use relay_model::device::{AttentionConfig, Config, DeviceLane, LayerConfig, Rope};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -23,13 +24,24 @@ const HEAD_ROWS: usize = 64;
 #[derive(Debug)]
 pub struct Engine {
     pub kernels: Arc<Kernels>,
-    pub pool: Pool,
+    pools: Vec<(Geometry, Pool)>,
     config: Config,
     pub format: KvFormat,
-    pub geometry: Geometry,
-    /// For rows, and for attention. The lock also keeps two passes' launches apart.
-    scratch: Mutex<[Scratch; 2]>,
+    /// The lock also keeps two passes' launches apart.
+    scratch: Mutex<Scratches>,
 }
+
+#[derive(Debug, Default)]
+struct Scratches {
+    rows: Scratch,
+    /// For each kind of attention in a pass.
+    tables: Vec<Scratch>,
+    /// For an expert that is streamed.
+    spare: Scratch,
+}
+
+/// Blocks of one kind share their [`Tables`].
+type Kind<'a> = (Geometry, &'a Rope);
 
 /// The rows of one lane that are in a pass.
 struct Share {
@@ -39,9 +51,17 @@ struct Share {
 
 impl Engine {
     pub fn new(kernels: Arc<Kernels>, config: Config, format: KvFormat) -> Engine {
-        let geometry = geometry_of(&config, format);
-        let pool = Pool::new(kernels.gpu.clone(), geometry.page_bytes());
-        Engine { kernels, pool, config, format, geometry, scratch: Mutex::default() }
+        let pool = |geometry: Geometry| (geometry, Pool::new(kernels.gpu.clone(), geometry.page_bytes()));
+        let pools = Geometry::all(&config, format).into_iter().map(pool).collect();
+        Engine { kernels, pools, config, format, scratch: Mutex::default() }
+    }
+
+    pub fn pool(&self, geometry: Geometry) -> &Pool {
+        &self.pools.iter().find(|(known, _)| *known == geometry).expect("the model has such heads").1
+    }
+
+    pub fn pages_in_use(&self) -> usize {
+        self.pools.iter().map(|(_, pool)| pool.pages_in_use()).sum()
     }
 
     /// Passes every lane through all `blocks`.
@@ -73,7 +93,7 @@ impl Engine {
         let Config { width, vocabulary, .. } = self.config;
         let mut logits = vec![0.0; rows.len() / width * vocabulary];
         for (rows, logits) in rows.chunks(HEAD_ROWS * width).zip(logits.chunks_mut(HEAD_ROWS * vocabulary)) {
-            let [scratch, _] = &mut *self.scratch.lock().expect("nothing panics under this lock");
+            let scratch = &mut self.scratch.lock().expect("nothing panics under this lock").rows;
             let pass = self.begin(scratch, head_sizes(&self.config, rows.len() / width), rows, tiling)?;
             head.apply(&pass)?;
             self.kernels.gpu.read(pass.buffers.product, logits)?;
@@ -88,19 +108,34 @@ impl Engine {
         shares: &[Share],
         tiling: Option<Tiling>,
     ) -> Result<()> {
-        let [scratch, attention_scratch] = &mut *self.scratch.lock().expect("nothing panics under this lock");
+        let scratch = &mut *self.scratch.lock().expect("nothing panics under this lock");
         let mut rows =
             Vec::from_iter(shares.iter().map(|share| &lanes[share.lane].rows[share.floats.clone()])).concat();
         let positions = Vec::from_iter(shares.iter().map(|share| {
             let start = lanes[share.lane].caches[0].positions;
             start..start + (share.floats.len() / self.config.width) as u32
         }));
-        let mut pages = Vec::new();
-        for block in 0..blocks.len() {
+        // Each kind's pages, block by block. For each block that has any: its kind, and its number among that kind's blocks.
+        let (mut kinds, mut numbers) = (Vec::<(Kind<'_>, Vec<u64>, usize)>::new(), Vec::new());
+        for (index, block) in blocks.iter().enumerate() {
+            let mut caches = shares.iter().map(|share| &lanes[share.lane].caches[index]).zip(&positions);
+            assert!(
+                caches.all(|(cache, it)| cache.positions == it.start),
+                "a lane's caches hold the same positions"
+            );
+            let Some(kind) = kind_of(&self.config, &block.config.attention, self.format) else {
+                numbers.push(None);
+                continue;
+            };
+            let at = kinds.iter().position(|known| known.0 == kind).unwrap_or_else(|| {
+                kinds.push((kind, Vec::new(), 0));
+                kinds.len() - 1
+            });
+            let (_, pages, count) = &mut kinds[at];
+            numbers.push(Some((at, std::mem::replace(count, *count + 1))));
             for (share, positions) in shares.iter().zip(&positions) {
-                let cache = &mut *lanes[share.lane].caches[block];
-                assert_eq!(cache.positions, positions.start, "a lane's caches hold the same positions");
-                self.pool.extend(cache, positions.len() as u32)?;
+                let cache = &mut *lanes[share.lane].caches[index];
+                self.pool(kind.0).extend(cache, positions.len() as u32)?;
                 pages.extend(cache.pages.iter().map(|page| page.address()));
             }
         }
@@ -112,10 +147,19 @@ impl Engine {
             rows.len() / self.config.width,
             tiling,
         );
-        let pass = self.begin(scratch, sizes, &rows, tiling)?;
+        let pass = self.begin(&mut scratch.rows, sizes, &rows, tiling)?;
+        scratch.tables.resize_with(kinds.len().max(scratch.tables.len()), Scratch::default);
+        let tables = kinds.iter().zip(&mut scratch.tables);
         let tables =
-            Tables::new(&pass, attention_scratch, (&self.config, self.geometry), &positions, &pages)?;
-        blocks.iter().enumerate().try_for_each(|(index, block)| block.apply(&pass, &tables, index))?;
+            tables.map(|((kind, pages, _), scratch)| Tables::new(&pass, scratch, *kind, &positions, pages));
+        let tables = tables.collect::<Result<Vec<_>>>()?;
+        for (index, (block, number)) in blocks.iter().zip(numbers).enumerate() {
+            let memory = match number {
+                Some((kind, number)) => Memory::Pages(&tables[kind], number),
+                None => Memory::States(runs(lanes, shares, index, self.config.width)),
+            };
+            block.apply(&pass, memory, &mut scratch.spare)?;
+        }
         self.kernels.gpu.read(pass.buffers.residual, &mut rows)?;
 
         let mut outputs = &rows[..];
@@ -135,10 +179,10 @@ impl Engine {
         tiling: Option<Tiling>,
     ) -> Result<Pass<'_>> {
         let (kernels, width) = (&*self.kernels, self.config.width);
-        let [residual, floats, rounded, product, aside, routing] =
+        let [residual, update, floats, rounded, product, aside, routing] =
             scratch.divide(&kernels.gpu, sizes.each())?;
         kernels.gpu.write(residual, rows)?;
-        let buffers = Buffers { residual, floats, rounded, product, aside, routing };
+        let buffers = Buffers { residual, update, floats, rounded, product, aside, routing };
         Ok(Pass {
             kernels,
             buffers,
@@ -150,22 +194,40 @@ impl Engine {
     }
 }
 
+/// For each share, its rows in the pass and its cache of block number `index`.
+fn runs<'a>(lanes: &'a mut [DeviceLane<'_>], shares: &[Share], index: usize, width: usize) -> Vec<Run<'a>> {
+    let (mut lanes, mut end) = (lanes.iter_mut().enumerate(), 0);
+    Vec::from_iter(shares.iter().map(|share| {
+        let (_, lane) =
+            lanes.find(|(lane, _)| *lane == share.lane).expect("shares are in their lanes' order");
+        end += share.floats.len() / width;
+        (end - share.floats.len() / width..end, &mut *lane.caches[index])
+    }))
+}
+
+fn kind_of<'a>(config: &'a Config, attention: &AttentionConfig, format: KvFormat) -> Option<Kind<'a>> {
+    Some((Geometry::of(attention, format)?, config.rope_of(attention)))
+}
+
 /// The most memory that an engine takes, beside weights and the KV pages in use.
 pub fn working_bytes(config: &Config, format: KvFormat) -> usize {
-    let geometry = geometry_of(config, format);
     let of_blocks = sizes(config, format, config.layers.iter(), PASS_ROWS, None);
     let [of_blocks, of_head] =
         [of_blocks, head_sizes(config, HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
-    let attended = geometry.attended_width() * size_of::<f32>();
-    let of_row = attended + if geometry.has_integers { geometry.integer_row_bytes() } else { attended };
-    let of_attention =
-        MOST_SCORE_BYTES + geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES) + PASS_ROWS * of_row;
-    Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
-}
-
-/// Where attention is of another kind, only the head comes to a GPU.
-pub fn geometry_of(config: &Config, format: KvFormat) -> Geometry {
-    Geometry::of(&config.layers[0].attention, format).unwrap_or_default()
+    let of_tables = |geometry: &Geometry| {
+        let attended = geometry.attended_width() * size_of::<f32>();
+        let of_row = attended + if geometry.has_integers { geometry.integer_row_bytes() } else { attended };
+        MOST_SCORE_BYTES + geometry.indexer.map_or(0, |_| MOST_GATHERED_BYTES) + PASS_ROWS * of_row
+    };
+    let geometries = Geometry::all(config, format);
+    let mut kinds = Vec::new();
+    for kind in config.layers.iter().filter_map(|layer| kind_of(config, &layer.attention, format)) {
+        if !kinds.contains(&kind) {
+            kinds.push(kind);
+        }
+    }
+    let of_attention = kinds.len() * geometries.iter().map(of_tables).max().unwrap_or(0);
+    Scratch::allocated(of_blocks.max(of_head) + of_attention) + geometries.len() * SLAB_BYTES
 }
 
 fn sizes<'a>(
@@ -177,13 +239,11 @@ fn sizes<'a>(
 ) -> Sizes {
     let width = config.width;
     layers.fold(Sizes::of_residual(rows, width), |sizes, layer| {
-        Network::sizes(
-            layer.feed_forward,
-            Attention::sizes(&layer.attention, format, sizes, rows, width),
-            rows,
-            width,
-            tiling,
-        )
+        let sizes = match layer.attention.projection.recurrent() {
+            Some(recurrent) => Recurrent::sizes(recurrent, layer.attention.heads, sizes, rows, width),
+            None => Attention::sizes(&layer.attention, format, sizes, rows, width),
+        };
+        Network::sizes(layer.feed_forward, sizes, rows, width, tiling)
     })
 }
 

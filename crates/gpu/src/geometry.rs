@@ -1,6 +1,8 @@
-//! The sizes of attention's heads, which are the same in every block that a GPU takes.
+//! The sizes of attention's heads.
 
-use relay_model::device::{AttentionConfig, GroupedConfig, IndexerConfig, LatentConfig, Projection};
+use relay_model::device::{
+    AttentionConfig, Config, GroupedConfig, IndexerConfig, LatentConfig, Projection, Variation,
+};
 use relay_model::{KvFormat, PAGE_POSITIONS};
 
 /// Integers come in so many dimensions at a time, as in kernels/integer_pages.h.
@@ -23,9 +25,12 @@ impl Geometry {
     pub fn of(config: &AttentionConfig, format: KvFormat) -> Option<Geometry> {
         let AttentionConfig { heads, projection, .. } = *config;
         let (kv_heads, value_heads, key_width, value_width) = match projection {
-            Projection::Grouped(GroupedConfig { kv_heads, head_width, .. }) => {
-                (kv_heads, kv_heads, head_width, head_width)
-            }
+            Projection::Grouped(GroupedConfig { kv_heads, head_width, .. })
+            | Projection::Gated(GroupedConfig { kv_heads, head_width, .. })
+            | Projection::Varied(
+                GroupedConfig { kv_heads, head_width, .. },
+                Variation::KeysAsValues | Variation::Gate,
+            ) => (kv_heads, kv_heads, head_width, head_width),
             Projection::Latent(LatentConfig { latent_width, rotary_width, .. })
             | Projection::Sparse(LatentConfig { latent_width, rotary_width, .. }, _) => {
                 (1, 0, latent_width + rotary_width, latent_width)
@@ -35,6 +40,17 @@ impl Geometry {
         let indexer = if let Projection::Sparse(_, indexer) = projection { Some(indexer) } else { None };
         let has_integers = config.kv_shapes(format).any(|shape| shape.format == KvFormat::Integers);
         Some(Geometry { heads, kv_heads, value_heads, key_width, value_width, indexer, has_integers })
+    }
+
+    /// Each that a model has, once.
+    pub fn all(config: &Config, format: KvFormat) -> Vec<Geometry> {
+        let mut all = Vec::new();
+        for geometry in config.layers.iter().filter_map(|layer| Geometry::of(&layer.attention, format)) {
+            if !all.contains(&geometry) {
+                all.push(geometry);
+            }
+        }
+        all
     }
 
     pub fn page_bytes(self) -> usize {

@@ -19,6 +19,8 @@ mod cuda;
 mod driver;
 mod engine;
 mod geometry;
+mod grouped;
+mod host_experts;
 mod indexer;
 mod integers;
 mod kernels;
@@ -31,6 +33,7 @@ mod pages;
 mod pass;
 mod plan;
 mod random;
+mod recurrent;
 mod rig;
 mod tables;
 #[cfg(test)]

@@ -6,7 +6,7 @@ use crate::geometry::Geometry;
 use crate::integers::{self, Integers};
 use crate::pass::{Pass, Scratch};
 use relay_model::PAGE_POSITIONS;
-use relay_model::device::{Config, Pairing, Rope};
+use relay_model::device::{Pairing, Rope};
 use std::ops::Range;
 
 /// As in kernels/pages.h.
@@ -33,7 +33,7 @@ impl Geometry {
     }
 }
 
-/// What attention must know of a pass, on the GPU. It serves all the pass's blocks.
+/// What attention must know of a pass, on the GPU. It serves all the pass's blocks that have the same heads and RoPE.
 pub struct Tables {
     /// These two have the fields that no block changes.
     append: AppendArgs,
@@ -134,7 +134,7 @@ impl Tables {
     pub fn new(
         pass: &Pass<'_>,
         scratch: &mut Scratch,
-        (config, geometry): (&Config, Geometry),
+        (geometry, rope): (Geometry, &Rope),
         sessions: &[Range<u32>],
         pages: &[u64],
     ) -> Result<Tables> {
@@ -154,7 +154,7 @@ impl Tables {
             true => integers::schedule(pass, geometry, &groups),
             false => schedule_floats(geometry, &groups),
         };
-        let turns = Vec::from_iter(rows.iter().flat_map(|&[position, _]| turns(&config.rope, position)));
+        let turns = Vec::from_iter(rows.iter().flat_map(|&[position, _]| turns(rope, position)));
 
         let uploads: [&[u8]; 4] = [
             bytemuck::cast_slice(&rows),
@@ -181,7 +181,11 @@ impl Tables {
             gathered,
             gathered_pages,
         ] = scratch.divide(gpu, sizes)?;
-        addresses.into_iter().zip(uploads).try_for_each(|(to, bytes)| gpu.write(to, bytes))?;
+        addresses
+            .into_iter()
+            .zip(uploads)
+            .filter(|(_, bytes)| !bytes.is_empty())
+            .try_for_each(|(to, bytes)| gpu.write(to, bytes))?;
         let gathered_pages = (gathering.rows > 0).then_some(gathered_pages);
         if let Some(to) = gathered_pages {
             let each = (gathered..).step_by(gathering.page_bytes).take(gathering.rows * gathering.pages);
@@ -204,11 +208,11 @@ impl Tables {
             residual: pass.buffers.residual,
             rows,
             turns,
-            width: config.width as u32,
-            first_turned: (geometry.key_width - config.rope.width()) as u32,
-            pairs: config.rope.frequencies.len() as u32,
-            pairs_are_halves: (config.rope.pairing == Pairing::Halves).into(),
-            epsilon: config.norm_epsilon,
+            width: pass.width as u32,
+            first_turned: (geometry.key_width - rope.width()) as u32,
+            pairs: rope.frequencies.len() as u32,
+            pairs_are_halves: (rope.pairing == Pairing::Halves).into(),
+            epsilon: pass.epsilon,
             ..AppendArgs::default()
         };
         let attend = AttendArgs { attended, tasks, weights, decays, shares, ..AttendArgs::default() };
@@ -223,7 +227,7 @@ impl Tables {
         })
     }
 
-    /// With the pages of the pass's block number `index`.
+    /// With the pages of its block number `index`.
     pub fn append_arguments(&self, index: usize) -> AppendArgs {
         let mut argument = self.append;
         argument.heads.pages += (index * self.table_bytes) as u64;

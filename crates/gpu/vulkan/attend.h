@@ -78,6 +78,7 @@ KERNEL(attend_4, 64, IntegerArgs) {
         segment = it.both;
         top = most_of_lanes(top);
         float factor = MOST_WEIGHT / top, added = step_of(a, top) * it.added;
+        GroupMemoryBarrierWithGroupSync();
         UNROLL(1) for (int v = 0; v < 4; v++) rounded_weights[THREAD / 16][v * 16 + lane] = int(__float_as_uint(fmaf(four[v], factor, ROUNDER)) & 0xffff);
         GroupMemoryBarrierWithGroupSync();
         UNROLL(1) for (int slice = 0; slice < value_slices(a.h); slice++) {

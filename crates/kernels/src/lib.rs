@@ -36,7 +36,7 @@ mod threads;
 
 pub use attention::{Attention, AttentionScratch};
 pub use kv_cache::{KvCache, KvFormat, KvShape};
-pub use linear::{Arena, Format, Linear, Rows};
+pub use linear::{Arena, CODEBOOK_ENTRIES, Format, Linear, Packed, Rows};
 pub use linear_attention::LinearAttention;
 pub use matmul::Matrix;
 pub use precision::{MOST_ATTENDED, Precision, ShortFloat};

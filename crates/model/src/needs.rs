@@ -4,9 +4,9 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, KvFormat, Lane, Model, ModelError, Part, Recurrence, RowShape};
+use crate::{Block, KvFormat, Lane, Model, ModelError, Part, Recurrence, RowShape, random};
 use relay_kernels::Format;
-use std::iter;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Blocks beyond these bytes are not timed: by then they have left the CPU's caches between turns.
@@ -179,7 +179,10 @@ impl Model {
     /// If the model's device takes only some blocks, it is the mean over all.
     pub fn measure(&self, blocks: u16) -> Result<Speed, ModelError> {
         let of_each = self.divided().map(|(index, share)| {
-            let Speed { step, position } = if self.device_of(index).is_some() {
+            let Speed { step, position } = if self.is_split(index) {
+                // A second turn of the same block would find its experts in the CPU's cache.
+                Speed::of(BATCH, self.device_timer(index, 1)?)?
+            } else if self.device_of(index).is_some() {
                 Speed::of(DEVICE_BATCH, self.device_timer(index, (f32::from(blocks) * share).ceil() as u16)?)?
             } else {
                 let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
@@ -195,11 +198,15 @@ impl Model {
         Ok(Speed { step, position })
     }
 
-    /// For the CPU and for the device, if it has any blocks: the largest of those, and their share of all.
+    fn is_split(&self, block: u16) -> bool {
+        self.device_of(block).is_some_and(|device| device.splits(block))
+    }
+
+    /// For the blocks on the CPU, on the device and on both, if there are any: the largest of those, and their share of all.
     fn divided(&self) -> impl Iterator<Item = (u16, f32)> {
-        [false, true].into_iter().filter_map(|is_device| {
+        [(false, false), (true, false), (true, true)].into_iter().filter_map(move |kind| {
             let all = self.info().blocks;
-            let blocks = (0..all).filter(|&index| self.device_of(index).is_some() == is_device);
+            let blocks = (0..all).filter(|&it| (self.device_of(it).is_some(), self.is_split(it)) == kind);
             Some((self.largest_of(blocks.clone())?, blocks.count() as f32 / f32::from(all)))
         })
     }
@@ -215,9 +222,9 @@ impl Model {
         let block = device.load_block(index, &PartWeights::blank(checkpoint, Part::Block(index)))?;
         Ok(move |rows: u32| {
             let mut caches = vec![DeviceCache::default(); blocks.into()];
-            let (rows, start) = (&mut vec![1.0; rows as usize * self.info().width], Instant::now());
+            let (rows, start) = (&mut fresh_rows(self.info().input(index), rows), Instant::now());
             let lane = DeviceLane { caches: caches.iter_mut().collect(), rows };
-            device.forward(&vec![&block; blocks.into()], &mut [lane])?;
+            self.on_threads(|| device.forward(&vec![&block; blocks.into()], &mut [lane]))?;
             Ok(start.elapsed() / u32::from(blocks))
         })
     }
@@ -233,7 +240,7 @@ impl Model {
         }
         let block = self.block_without_files(index);
         let time = |rows: u32| {
-            let (mut cache, mut rows) = (block.new_cache(), ones(self.info().input(index), rows));
+            let (mut cache, mut rows) = (block.new_cache(), fresh_rows(self.info().input(index), rows));
             let start = Instant::now();
             self.on_threads(|| block.forward(&mut [Lane { cache: &mut cache, rows: &mut rows }]));
             Ok(start.elapsed())
@@ -244,8 +251,7 @@ impl Model {
 
 /// Times a decode step of `batch` sessions through each of `blocks`, which all take rows of the shape `input`.
 fn time_step(blocks: &[Block], input: RowShape, batch: u32) -> Duration {
-    let pass = |block: &Block, caches: &mut Vec<_>| {
-        let mut rows = vec![ones(input, 1); batch as usize];
+    let pass = |block: &Block, caches: &mut Vec<_>, mut rows: Vec<Vec<f32>>| {
         block.forward(&mut Vec::from_iter(
             caches.iter_mut().zip(&mut rows).map(|(cache, rows)| Lane { cache, rows }),
         ));
@@ -253,15 +259,18 @@ fn time_step(blocks: &[Block], input: RowShape, batch: u32) -> Duration {
     let mut caches: Vec<_> = blocks.iter().map(|block| vec![block.new_cache(); batch as usize]).collect();
     // The first position allocates the caches, so only the second is like the rest.
     let [_, second] = [(); 2].map(|()| {
-        let start = Instant::now();
-        blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches));
+        let (rows, start) = (Vec::from_iter((0..batch).map(|_| fresh_rows(input, 1))), Instant::now());
+        blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches, rows.clone()));
         start.elapsed()
     });
     second
 }
 
-fn ones(shape: RowShape, rows: u32) -> Vec<f32> {
-    shape.rows(rows as usize, iter::repeat(1.0))
+/// Rows that differ from each other and from all earlier ones, and so choose other experts.
+fn fresh_rows(shape: RowShape, rows: u32) -> Vec<f32> {
+    static DRAWS: AtomicU64 = AtomicU64::new(0);
+    let seed = DRAWS.fetch_add(1, Relaxed);
+    shape.rows(rows as usize, (0..).map(|index| (2.0 * random::unit(seed, index) - 1.0) as f32))
 }
 
 fn median_of(rows: u32, time: &impl Fn(u32) -> Result<Duration, ModelError>) -> Result<Duration, ModelError> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fmt, iter};
 
 use bytesize::ByteSize;
+use relay_model::device::Room;
 use relay_model::{Footprint, Model, ModelError, ModelSpec, Outline};
 use relay_protocol::Holding;
 use serde::Serialize;
@@ -12,7 +13,7 @@ use serde::Serialize;
 use crate::device::{DeviceFlag, Work};
 use crate::output::{Output, count, json_line};
 use crate::serve::Allowance;
-use crate::serve::budget::{Budget, LEAST_POSITIONS, free_bytes, length, memory};
+use crate::serve::budget::{Budget, Division, LEAST_POSITIONS, free_bytes, length, memory};
 
 /// A shard has about so many peers.
 const MOST_ALIKE: usize = 1024;
@@ -73,8 +74,9 @@ struct Machine {
     memory_bytes: u64,
     card_bytes: Option<u64>,
     span: u16,
-    /// So many blocks of its span.
+    /// So many blocks of its span lie there whole, and so many without their experts.
     on_card: u16,
+    split: u16,
     cache_positions: u32,
 }
 
@@ -114,8 +116,9 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         // As `relay serve` does, it goes without a card that is too small.
         let budget = with_card.filter(|budget| budget.size(None, positions).is_ok()).unwrap_or_else(alone);
         let (holding, cache_positions) = budget.size(None, positions).unwrap_or((Holding::Any(0), 0));
-        let (span, on_card) = (length(holding), budget.blocks_on_gpus(holding, cache_positions));
-        Machine { memory_bytes: given.own, card_bytes: given.card, span, on_card, cache_positions }
+        let (span, Division { whole: on_card, split, .. }) =
+            (length(holding), budget.divide(holding, cache_positions));
+        Machine { memory_bytes: given.own, card_bytes: given.card, span, on_card, split, cache_positions }
     };
     let machines_with = |positions| {
         Vec::from_iter(
@@ -145,8 +148,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     // This machine is timed as the one with the longest span would divide its blocks.
     let longest =
         machines.iter().max_by_key(|machine| machine.span).filter(|machine| machine.card_bytes.is_some());
-    if let Some((device, machine)) = model.device().zip(longest) {
-        device.spread(&[machine.on_card], machine.span - machine.on_card);
+    if let Some((device, &Machine { span, on_card, split, .. })) = model.device().zip(longest) {
+        device.spread(&[Room { whole: on_card, split }], span - on_card - split);
     }
     let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into())).transpose()?;
     let plan = Plan {
@@ -236,7 +239,12 @@ impl fmt::Display for Plan {
             let each = Allowance { card: machine.card_bytes, own: machine.memory_bytes };
             let memory =
                 if alike.len() > 1 { format!("each of {} × {each}", alike.len()) } else { each.to_string() };
-            let on_card = each.card.map_or(String::new(), |_| format!(", {} on the card", machine.on_card));
+            let on_card = each.card.map_or(String::new(), |_| match machine {
+                Machine { on_card, split: 0, .. } => format!(", {on_card} on the card"),
+                Machine { on_card, split, .. } => {
+                    format!(", {on_card} on the card and {split} there but for their experts")
+                }
+            });
             let held = format!("{}{on_card}", count(machine.span, "block"));
             writeln!(
                 f,

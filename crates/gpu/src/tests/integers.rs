@@ -32,7 +32,7 @@ pub fn segments_are_exact_for_every_kind_of_head() {
 fn the_widest_heads_attend_in_integers_and_wider_ones_in_floats() {
     for (width, has_integers) in [(512, true), (544, false)] {
         let pair = pair_of(attention(1, 1, width));
-        assert_eq!(pair.engine.geometry.has_integers, has_integers);
+        assert_eq!(pair.block.geometry().unwrap().has_integers, has_integers);
         pair.pass(&mut [&mut pair.session()], &[5]);
     }
 }

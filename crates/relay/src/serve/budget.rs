@@ -1,7 +1,7 @@
 //! From an amount of memory to a span and a cache.
 
 use bytesize::ByteSize;
-use relay_model::device::{Device, DeviceMemory};
+use relay_model::device::{Device, DeviceMemory, Room};
 use relay_model::{CacheCost, Footprint, Part, last_that};
 use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION, allocated_positions};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
@@ -36,6 +36,18 @@ struct GpuBudget {
     blocks: u16,
     /// Whether the machine's own memory is meant for blocks too. If not, it gets only those of a span that the user has chosen.
     lengthens_span: bool,
+}
+
+/// Where the blocks of a span lie, at most, if the GPUs have kernels for them.
+#[derive(Debug, Default)]
+pub struct Division {
+    /// What each GPU has room for, which may be more than the span needs.
+    pub rooms: Vec<Room>,
+    /// So many lie on the GPUs with all their weights, and so many without their experts.
+    pub whole: u16,
+    pub split: u16,
+    /// So many find no room there.
+    pub on_cpu: u16,
 }
 
 impl Budget {
@@ -73,20 +85,24 @@ impl Budget {
     /// What is needed of the machine's memory. Any of the blocks that no GPU has kernels for may be among those held.
     fn needed(&self, holding: Holding, positions: u32) -> u64 {
         let Some(gpu) = &self.gpu else { return memory(&self.footprint, self.blocks, holding, positions) };
-        let left_over = self.left_over(holding, positions);
-        let on_gpu = length(holding).saturating_sub(self.blocks - gpu.blocks + left_over);
+        let Division { split, on_cpu, .. } = self.divide(holding, positions);
+        let on_gpu = length(holding).saturating_sub(self.blocks - gpu.blocks + on_cpu);
         let caches = |holding| cache_memory(&self.footprint, holding, positions);
-        let on_cpu = caches(holding).min(u64::from(length(holding) - on_gpu) * caches(Holding::Any(1)));
+        let is_state = |cost: &CacheCost| matches!(cost, CacheCost::Recurrent(_));
+        let states = some_cache_memory(&self.footprint, holding, positions, is_state);
+        let on_cpu =
+            caches(holding).min(states + u64::from(length(holding) - on_gpu) * caches(Holding::Any(1)));
         let spared = u64::from(on_gpu) * self.footprint.block + caches(holding) - on_cpu;
+        let experts = u64::from(split.min(on_gpu)) * gpu.each[0].experts;
         let shared = if gpu.each[0].is_shared { self.on_gpus(holding, positions) } else { 0 };
-        memory(&self.footprint, self.blocks, holding, positions) - spared + shared
+        memory(&self.footprint, self.blocks, holding, positions) - spared + shared + experts
     }
 
     /// The most that is taken of all memories together, or only of the GPUs' if they have room for the whole span.
     pub fn taken(&self, holding: Holding, positions: u32) -> u64 {
         match &self.gpu {
             Some(gpu) if !gpu.each[0].is_shared => {
-                let is_divided = self.left_over(holding, positions) > 0;
+                let is_divided = self.left_over(holding, positions) != [0; 2];
                 self.on_gpus(holding, positions) + u64::from(is_divided) * self.needed(holding, positions)
             }
             _ => self.needed(holding, positions),
@@ -94,59 +110,84 @@ impl Budget {
     }
 
     fn on_gpus(&self, holding: Holding, positions: u32) -> u64 {
-        self.gpu
-            .as_ref()
-            .map_or(0, |gpu| device_memory(&gpu.each, self.blocks_on_gpus(holding, positions), positions))
+        let Division { whole, split, .. } = self.divide(holding, positions);
+        self.gpu.as_ref().map_or(0, |gpu| {
+            device_memory(&gpu.each, whole, positions)
+                + u64::from(split) * with_cache(&gpu.each[0], positions)[1]
+        })
     }
 
-    /// How many blocks of a span lie on the GPUs, at most.
-    pub fn blocks_on_gpus(&self, holding: Holding, positions: u32) -> u16 {
-        length(holding).min(self.gpu.as_ref().map_or(0, |gpu| gpu.blocks))
-            - self.left_over(holding, positions)
+    /// As few blocks as can be go to the CPU, and then as few as can be are split: a split block takes little of a GPU, and is
+    /// much faster than one on the CPU.
+    pub fn divide(&self, holding: Holding, positions: u32) -> Division {
+        let Some(GpuBudget { each, blocks, .. }) = &self.gpu else { return Division::default() };
+        let wanted = length(holding).min(*blocks);
+        let mut lacking =
+            each.iter().fold(wanted, |left, it| left.saturating_sub(self.room_on(it, positions)[0]));
+        let rooms = Vec::from_iter(each.iter().map(|gpu| {
+            let ([as_whole, as_split], bytes) = (self.room_on(gpu, positions), with_cache(gpu, positions));
+            let more @ 1.. = lacking.min(as_split - as_whole) else {
+                return Room { whole: as_whole, split: 0 };
+            };
+            lacking -= more;
+            let spare = gpu.free - gpu.head - gpu.working - u64::from(as_whole + more) * bytes[1];
+            let whole = (spare / (bytes[0] - bytes[1])) as u16;
+            Room { whole, split: as_whole + more - whole }
+        }));
+        let split = rooms.iter().map(|room| room.split).sum();
+        Division { rooms, whole: wanted - split - lacking, split, on_cpu: lacking }
     }
 
-    /// How many blocks each GPU could hold, with a cache of so many positions.
-    pub fn room_on_gpus(&self, positions: u32) -> Vec<u16> {
-        self.gpu.iter().flat_map(|gpu| &gpu.each).map(|gpu| self.room_on(gpu, positions)).collect()
+    /// How many blocks of a span have any weights in the machine's memory for want of room on a GPU, and how many have all.
+    fn left_over(&self, holding: Holding, positions: u32) -> [u16; 2] {
+        let Division { split, on_cpu, .. } = self.divide(holding, positions);
+        [split + on_cpu, on_cpu]
     }
 
-    /// How many blocks of a span the GPUs have kernels for, at most, and no room.
-    pub fn left_over(&self, holding: Holding, positions: u32) -> u16 {
-        let wanted = length(holding).min(self.gpu.as_ref().map_or(0, |gpu| gpu.blocks));
-        self.room_on_gpus(positions).into_iter().fold(wanted, u16::saturating_sub)
+    /// For whole blocks, or for split ones.
+    fn room_on(&self, gpu: &DeviceMemory, positions: u32) -> [u16; 2] {
+        let room = gpu.free.saturating_sub(gpu.head + gpu.working);
+        with_cache(gpu, positions).map(|bytes| (room / bytes).min(self.blocks.into()) as u16)
     }
 
-    fn room_on(&self, gpu: &DeviceMemory, positions: u32) -> u16 {
-        let blocks = gpu.free.saturating_sub(gpu.head + gpu.working) / with_cache(gpu, positions);
-        blocks.min(self.blocks.into()) as u16
-    }
-
-    /// What one block needs of the first GPU, which is the largest, and what that has, if it is too little.
+    /// What one block needs at least of the first GPU, which is the largest, and what that has, if it is too little.
     fn gpu_shortage(&self, positions: u32) -> Option<[u64; 2]> {
         let first = self.gpu.as_ref()?.each[0];
-        (self.room_on(&first, positions) == 0).then(|| [device_memory(&[first], 1, positions), first.free])
+        let least = device_memory(&[first], 0, positions) + with_cache(&first, positions)[1];
+        (least > first.free).then_some([least, first.free])
+    }
+
+    /// Whether a span that it chooses may reach beyond the GPUs. It must, if they can hold only split blocks.
+    fn lengthens_span(&self, positions: u32) -> bool {
+        self.gpu.as_ref().is_some_and(|gpu| {
+            gpu.lengthens_span || matches!(self.room_on(&gpu.each[0], positions), [0, split] if split > 0)
+        })
     }
 
     /// Chooses what the user has not: the longest span with a useful cache, then the largest cache for it. No block leaves a GPU
     /// for the sake of a larger cache.
     pub fn size(&self, holding: Option<Holding>, positions: Option<u32>) -> Result<(Holding, u32), BadInput> {
-        let fits = |holding, positions, most_left_over| {
+        let fits = |holding, positions, most_left_over: [u16; 2]| {
             self.needed(holding, positions) <= self.bytes
                 && self.gpu_shortage(positions).is_none()
-                && self.left_over(holding, positions) <= most_left_over
+                && self
+                    .left_over(holding, positions)
+                    .iter()
+                    .zip(most_left_over)
+                    .all(|(&left, most)| left <= most)
         };
         let useful = positions.unwrap_or(Footprint::useful_positions(self.context).max(LEAST_POSITIONS));
-        let allowed = if self.gpu.as_ref().is_some_and(|gpu| gpu.lengthens_span) { self.blocks } else { 0 };
+        let allowed = if self.lengthens_span(positions.unwrap_or(LEAST_POSITIONS)) { self.blocks } else { 0 };
         let longest =
-            || last_that(1..=self.blocks.into(), |len| fits(Holding::Any(len as u16), useful, allowed));
+            || last_that(1..=self.blocks.into(), |len| fits(Holding::Any(len as u16), useful, [allowed; 2]));
         let chosen = match holding {
             Some(Holding::Any(len)) => Holding::Any(len.min(self.blocks)),
             Some(pinned) => pinned,
             None => Holding::Any(longest().unwrap_or(1) as u16),
         };
         // A span that fits on the GPUs with any cache stays there, unless the user has asked for both memories.
-        let stays = allowed == 0 && self.left_over(chosen, positions.unwrap_or(LEAST_POSITIONS)) == 0;
-        let left_over = if stays { 0 } else { self.left_over(chosen, useful) };
+        let stays = allowed == 0 && self.left_over(chosen, positions.unwrap_or(LEAST_POSITIONS)) == [0; 2];
+        let left_over = if stays { [0; 2] } else { self.left_over(chosen, useful) };
         let most = self.context.clamp(MOST_POSITIONS, LONGEST_CONTEXT);
         let largest = || last_that(LEAST_POSITIONS..=most, |positions| fits(chosen, positions, left_over));
         let positions = positions.or_else(largest).unwrap_or(LEAST_POSITIONS);
@@ -180,8 +221,19 @@ pub fn memory(footprint: &Footprint, blocks: u16, holding: Holding, positions: u
 
 /// What the caches of the held blocks take, each at its own cost. A peer that chooses its span may come to hold the dearest.
 fn cache_memory(footprint: &Footprint, holding: Holding, positions: u32) -> u64 {
+    some_cache_memory(footprint, holding, positions, |_| true)
+}
+
+/// The same for the caches that it `counts`.
+fn some_cache_memory(
+    footprint: &Footprint,
+    holding: Holding,
+    positions: u32,
+    counts: impl Fn(&CacheCost) -> bool,
+) -> u64 {
     let mut sums = vec![0];
-    let bytes = |cost: &CacheCost| cost.bytes(positions, allocated_positions(positions));
+    let bytes =
+        |cost: &CacheCost| u64::from(counts(cost)) * cost.bytes(positions, allocated_positions(positions));
     footprint.caches.iter().for_each(|cost| sums.push(sums[sums.len() - 1] + bytes(cost)));
     let mut spans = sums.iter().zip(sums.iter().skip(length(holding).into())).map(|(start, end)| end - start);
     match holding {
@@ -193,20 +245,22 @@ fn cache_memory(footprint: &Footprint, holding: Holding, positions: u32) -> u64 
 
 /// The most that so many blocks will take of these GPUs together, with their KV caches, the head and a batch.
 pub fn device_memory(gpus: &[DeviceMemory], blocks: u16, positions: u32) -> u64 {
-    u64::from(blocks) * with_cache(&gpus[0], positions)
+    u64::from(blocks) * with_cache(&gpus[0], positions)[0]
         + gpus.iter().map(|gpu| gpu.head + gpu.working).sum::<u64>()
 }
 
-/// Of each of its GPUs. One that shares the machine's memory has all that the machine could free.
+/// Of each of its GPUs. One that shares the machine's memory has all that the machine could free, and splits no block.
 pub fn gpu_memory(device: &dyn Device) -> Vec<DeviceMemory> {
-    let with_true_room =
-        |gpu: DeviceMemory| DeviceMemory { free: if gpu.is_shared { free_bytes() } else { gpu.free }, ..gpu };
+    let with_true_room = |gpu: DeviceMemory| match gpu.is_shared {
+        true => DeviceMemory { free: free_bytes(), split_block: gpu.block, ..gpu },
+        false => gpu,
+    };
     device.memory().into_iter().map(with_true_room).collect()
 }
 
-/// What one block takes of a GPU.
-fn with_cache(gpu: &DeviceMemory, positions: u32) -> u64 {
-    gpu.block + allocated_positions(positions) * gpu.position
+/// What one block takes of a GPU, whole and split.
+fn with_cache(gpu: &DeviceMemory, positions: u32) -> [u64; 2] {
+    [gpu.block, gpu.split_block.min(gpu.block)].map(|it| it + allocated_positions(positions) * gpu.position)
 }
 
 pub fn length(holding: Holding) -> u16 {
@@ -226,6 +280,7 @@ pub fn free_bytes() -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use relay_model::Model;
     use relay_protocol::Span;
 
     use super::*;
@@ -269,6 +324,8 @@ mod tests {
             free: ByteSize::gb(gigabytes).0,
             is_shared: false,
             block: 500_000_000,
+            split_block: 500_000_000,
+            experts: 0,
             position: 4096,
             head: if index == 0 { 900_000_000 } else { 0 },
             working: 600_000_000,
@@ -281,8 +338,9 @@ mod tests {
     fn several_gpus_add_up_in_whole_blocks() {
         let budget = with_gpus(&[24, 12, 1], 80);
         let (holding, positions) = budget.size(None, None).ok().unwrap();
-        assert_eq!((length(holding), budget.room_on_gpus(positions)), (58, vec![39, 19, 0]));
-        assert_eq!([58, 59].map(|len| budget.left_over(Holding::Any(len), positions)), [0, 1]);
+        let rooms = Vec::from_iter(budget.divide(holding, positions).rooms.iter().map(|room| room.whole));
+        assert_eq!((length(holding), rooms), (58, vec![39, 19, 0]));
+        assert_eq!([58, 59].map(|len| budget.divide(Holding::Any(len), positions).on_cpu), [0, 1]);
     }
 
     #[test]
@@ -317,10 +375,47 @@ mod tests {
                 budget.on_gpus(holding, positions) <= 12_000_000_000
                     && budget.needed(holding, positions) <= budget.bytes
             );
-            [length(holding), budget.left_over(holding, positions)]
+            [length(holding), budget.divide(holding, positions).on_cpu]
         };
         assert_eq!(["32GB", "12GB+32GB"].map(|given| division(given, None)), [[18, 0], [68, 50]]);
         assert_eq!([20, 30].map(|len| division("32GB", Some(Holding::Any(len)))), [[20, 0], [30, 12]]);
+    }
+
+    #[test]
+    fn blocks_are_split_before_any_goes_to_the_cpu_and_no_memory_is_overdrawn() {
+        let division = |given, cards: &[u64], holding| {
+            let mut budget = given_with_gpus(given, cards, 80);
+            let each = &mut budget.gpu.as_mut().unwrap().each;
+            each.iter_mut().for_each(|gpu| (gpu.split_block, gpu.experts) = (30_000_000, 470_000_000));
+            let (holding, positions) = budget.size(holding, None).ok().unwrap();
+            let Division { rooms, whole, split, on_cpu } = budget.divide(holding, positions);
+            for (room, gpu) in rooms.iter().zip(&budget.gpu.as_ref().unwrap().each) {
+                let caches = u64::from(room.whole + room.split) * allocated_positions(positions) * 4096;
+                let weights = u64::from(room.whole) * 500_000_000 + u64::from(room.split) * 30_000_000;
+                assert!(caches + weights + gpu.head + gpu.working <= gpu.free);
+            }
+            assert!(u64::from(split) * 470_000_000 + u64::from(on_cpu) * 500_000_000 < budget.bytes);
+            [whole, split, on_cpu]
+        };
+        // With a useful cache a block takes 575.5 MB, or split 105.5. The first card has 1,500 MB of other needs, and the machine 3,154.
+        assert_eq!(division("16GB", &[12], None), [18, 0, 0]);
+        assert_eq!(division("16GB", &[12], Some(Holding::Any(24))), [16, 8, 0]);
+        assert_eq!(division("12GB+16GB", &[12], None), [13, 27, 0]);
+        assert_eq!(division("12GB+16GB", &[12, 6], None), [22, 27, 0]);
+        assert_eq!(division("3GB+16GB", &[3], None), [0, 14, 10]);
+        // No whole block fits on this card.
+        assert_eq!(division("16GB", &[2], None), [0, 4, 19]);
+    }
+
+    #[test]
+    fn recurrent_states_are_charged_to_the_machine_though_their_blocks_are_on_a_gpu() {
+        let mut budget = with_gpus(&[24], 80);
+        let needed = |budget: &Budget| budget.needed(Holding::Any(8), 4096);
+        let qwen = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/fixtures/families/qwen3.5/folder");
+        let recurrence = Model::open(&qwen.parse().unwrap()).unwrap().info().recurrence.unwrap();
+        let before = needed(&budget);
+        budget.footprint.caches.iter_mut().step_by(2).for_each(|it| *it = CacheCost::Recurrent(recurrence));
+        assert_eq!(needed(&budget) - before, 4 * recurrence.cache_bytes(4096));
     }
 
     #[test]

@@ -398,7 +398,8 @@ impl Args {
         let budget = budget(model.device());
         let (holding, cache_positions) = budget.size(wanted, cache_positions)?;
         if let Some(device) = model.device() {
-            device.spread(&budget.room_on_gpus(cache_positions), budget.left_over(holding, cache_positions));
+            let division = budget.divide(holding, cache_positions);
+            device.spread(&division.rooms, division.on_cpu);
         }
         let options = PeerOptions {
             listen: place.socket(&node.join, memory, output).await,

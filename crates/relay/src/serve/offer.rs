@@ -7,13 +7,12 @@ use relay_model::{Model, ModelError, Speed};
 use relay_net::PeerOptions;
 use relay_protocol::{Cost, Holding};
 
-use super::budget::{Budget, length};
+use super::budget::{Budget, Division, length};
 use crate::output::{Event, Output, count};
 
 pub struct Offer {
     span: u16,
-    /// So many of its blocks find no room on its GPUs.
-    left_over: u16,
+    division: Division,
     cache_positions: u32,
     /// Of the GPUs, if they hold all.
     memory_bytes: u64,
@@ -26,7 +25,7 @@ impl Offer {
         let PeerOptions { holding, cache_positions, measured, .. } = *options;
         Offer {
             span: length(holding),
-            left_over: budget.left_over(holding, cache_positions),
+            division: budget.divide(holding, cache_positions),
             cache_positions,
             memory_bytes: budget.taken(holding, cache_positions),
             device: options.node.model.device_name().into(),
@@ -35,7 +34,14 @@ impl Offer {
     }
 
     pub fn tell(self, output: Output) -> io::Result<()> {
-        let Offer { span, left_over, cache_positions, memory_bytes, device, measured } = self;
+        let Offer {
+            span,
+            division: Division { split, on_cpu, .. },
+            cache_positions,
+            memory_bytes,
+            device,
+            measured,
+        } = self;
         if span == 0 {
             return Ok(());
         }
@@ -46,8 +52,11 @@ impl Offer {
             ByteSize(memory_bytes).display().si(),
             measured.step_ms + measured.position_ms,
         ));
-        if left_over > 0 {
-            output.note(format_args!("the CPU computes {left_over} of them, for which {device} has no room"));
+        if split > 0 {
+            output.note(format_args!("the experts of {split} of them stay in this machine's memory"));
+        }
+        if on_cpu > 0 {
+            output.note(format_args!("the CPU computes {on_cpu} of them, for which {device} has no room"));
         }
         output.event(&Event::Offer { span, cache_positions, memory_bytes, device, measured })
     }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::{Node, Process, Swarm, relay, status};
-use crate::tiny::{Gguf, Q4_1, Q4_K, number};
+use crate::tiny::{Gguf, Q4_K, number};
 
 const GPU: &str = "Emulated GPU";
 /// So that a fault lands in the middle of an answer.
@@ -249,14 +249,18 @@ fn the_peers_of_relay_up_share_a_gpu_only_if_all_fit() {
 
 #[test]
 fn blocks_that_no_kernel_computes_are_named_and_stay_on_the_cpu() {
-    let mut gguf = models::llama();
-    gguf.add("blk.1.ffn_up", Q4_1, &[256, 256]);
-    let machine = Machine::with(&gguf);
+    let model =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/fixtures/families/minimax-m3/model.gguf");
+    let machine = Machine { model, ..Machine::with(&models::llama()) };
     let mut swarm = Swarm::of(machine.model, "");
     let peer = machine.serve(&swarm, "--blocks 0..3");
-    swarm.generate(5, 5).finish();
-    expect_said(&peer.process, "the CPU computes what no GPU kernel does: Q4_1 weights in 1 of 3 blocks");
-    expect_said(&peer.process, "span blocks=1 sessions=1 rows=5");
+    swarm.generate(2, 5).finish();
+    expect_said(
+        &peer.process,
+        "the CPU computes what no GPU kernel does: an indexer over pools in 2 of 3 blocks",
+    );
+    expect_said(&peer.process, "span blocks=1 sessions=1 rows=2");
+    assert!(!peer.process.stderr().contains("placed block=1"));
 }
 
 #[test]
