@@ -54,3 +54,6 @@ which random weights cannot show, and eight times for a prefill needs passes of 
 
 **Blank weights flattered every mixture.** A peer times a block of zeros before it has any weights. Its router then tied, so all rows chose the same experts, which stayed in the CPU's cache, and a batch seemed to cost little more than a row.
 The blank router is now random, and each timed row is new. That holds for peers without a GPU too.
+
+**The first version could deadlock**, by a reading of the code; two stress tests did not make it happen. A pass holds the lock on the card's working memory, and its CPU share ran on the process's rayon threads, which take up other jobs while they wait. Another pass or a head would then wait for that lock beneath its holder.
+That share now has threads of its own, at the price of starting one thread for each such pass.

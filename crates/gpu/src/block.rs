@@ -86,6 +86,11 @@ impl Block {
         if let Mixer::Attention(attention) = &self.mixer { Some(attention.geometry) } else { None }
     }
 
+    /// Whether the CPU computes a part of it.
+    pub fn needs_cpu(&self) -> bool {
+        self.geometry().is_none() || self.network.is_split()
+    }
+
     /// Replaces the residual with the block's output.
     pub fn apply(&self, pass: &Pass<'_>, memory: Memory<'_>, spare: &mut Scratch) -> Result<()> {
         pass.normalise(&self.norm, pass.all_rows())?;

@@ -11,10 +11,12 @@ use crate::pass::{Buffers, Pass, Scratch, Sizes};
 use crate::recurrent::{Recurrent, Run};
 use crate::tables::{MOST_GATHERED_BYTES, MOST_SCORE_BYTES, Tables};
 use crate::tiling::Tiling;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use relay_model::KvFormat;
 use relay_model::device::{AttentionConfig, Config, DeviceLane, LayerConfig, Rope};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 
 /// The most rows that pass together. More would be no faster, and would take more memory.
 pub const PASS_ROWS: usize = 512;
@@ -29,6 +31,8 @@ pub struct Engine {
     pub format: KvFormat,
     /// The lock also keeps two passes' launches apart.
     scratch: Mutex<Scratches>,
+    /// For the CPU's share of a pass.
+    threads: OnceLock<ThreadPool>,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +57,7 @@ impl Engine {
     pub fn new(kernels: Arc<Kernels>, config: Config, format: KvFormat) -> Engine {
         let pool = |geometry: Geometry| (geometry, Pool::new(kernels.gpu.clone(), geometry.page_bytes()));
         let pools = Geometry::all(&config, format).into_iter().map(pool).collect();
-        Engine { kernels, pools, config, format, scratch: Mutex::default() }
+        Engine { kernels, pools, config, format, scratch: Mutex::default(), threads: OnceLock::new() }
     }
 
     pub fn pool(&self, geometry: Geometry) -> &Pool {
@@ -153,12 +157,19 @@ impl Engine {
         let tables =
             tables.map(|((kind, pages, _), scratch)| Tables::new(&pass, scratch, *kind, &positions, pages));
         let tables = tables.collect::<Result<Vec<_>>>()?;
-        for (index, (block, number)) in blocks.iter().zip(numbers).enumerate() {
-            let memory = match number {
-                Some((kind, number)) => Memory::Pages(&tables[kind], number),
-                None => Memory::States(runs(lanes, shares, index, self.config.width)),
-            };
-            block.apply(&pass, memory, &mut scratch.spare)?;
+        let apply = || {
+            blocks.iter().zip(numbers).enumerate().try_for_each(|(index, (block, number))| {
+                let memory = match number {
+                    Some((kind, number)) => Memory::Pages(&tables[kind], number),
+                    None => Memory::States(runs(lanes, shares, index, self.config.width)),
+                };
+                block.apply(&pass, memory, &mut scratch.spare)
+            })
+        };
+        if blocks.iter().any(|block| block.needs_cpu()) {
+            self.on_own_threads(apply)?
+        } else {
+            apply()?
         }
         self.kernels.gpu.read(pass.buffers.residual, &mut rows)?;
 
@@ -168,6 +179,14 @@ impl Engine {
                 .copy_from_slice(outputs.split_off(..floats.len()).expect("it fits"));
         }
         Ok(())
+    }
+
+    /// A thread of rayon's takes up other work while it waits for its helpers. On the process's threads that could be another pass,
+    /// which would wait for this one's lock for ever. So these threads get no other work, and the caller waits without taking any.
+    pub fn on_own_threads(&self, work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+        let start = || ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()).build();
+        let threads = self.threads.get_or_init(|| start().expect("threads can be started"));
+        thread::scope(|scope| scope.spawn(|| threads.install(work)).join()).expect("a pass does not panic")
     }
 
     /// Makes `rows` the residual of a new pass.

@@ -58,3 +58,20 @@ fn a_scale_that_is_not_finite_spoils_a_split_block_too() {
         );
     }
 }
+
+#[test]
+fn the_cpu_s_share_of_a_pass_takes_up_no_other_work() {
+    let shape = mixture(&[Format::Q8_0]);
+    let pair = Pair::on(gpu(), &shape, true, &weights(&shape));
+    assert!(pair.block.needs_cpu());
+    let (other_work, its_end) = std::sync::mpsc::channel();
+    rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| {
+        rayon::spawn(move || other_work.send(()).unwrap_or_default());
+        let waiting = || {
+            rayon::yield_now();
+            Ok(())
+        };
+        pair.engine.on_own_threads(waiting).unwrap();
+        assert!({ its_end }.try_recv().is_err());
+    });
+}
