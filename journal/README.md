@@ -141,6 +141,7 @@ Read these first, in this order.
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
+| [spare-work](spare-work.md) | a peer ends a batch's sessions, youngest first, when that lets any other in |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [long-contexts](long-contexts.md) | copies that are ready; replicas that outlast refusals and turns; a price for thin uplinks |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |

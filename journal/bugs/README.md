@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 639
+## Fixed: 640
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
 - [Through SOCKS, a batch hung after the proxy's machine had rebooted](batch-hangs-behind-socks.md)
 - [A batch hung when its gateway's machine lost power](batch-hangs-on-a-lost-gateway.md)
+- [A batch kept other gateways' callers out](batch-keeps-another-gateway-s-caller-out.md)
 - [A large batch did not stop at a hole](batch-never-stops-at-a-hole.md)
 - [A batch never stopped if its gateway verified, and one of two holders was gone](batch-never-stops-without-a-witness.md)
 - [Two short outages of its gateway stopped a batch](batch-two-short-outages-count-as-one.md)

@@ -54,8 +54,9 @@ pub(super) struct Applicant {
 }
 
 impl Applicant {
+    /// Spare work never has more rights than one.
     pub fn is_newcomer(&self) -> bool {
-        self.class > Class::Repair
+        self.class > Class::Repair || self.demand.is_spare
     }
 }
 
@@ -250,6 +251,7 @@ mod tests {
             max_queue_ms: 1000.0,
             tokens_per_trip: 1.0,
             owed_rows: 0,
+            is_spare: false,
         }
     }
 

@@ -170,6 +170,7 @@ mod tests {
         max_queue_ms: 0.0,
         tokens_per_trip: 1.0,
         owed_rows: 0,
+        is_spare: false,
     };
 
     fn standing(lease: &Lease, after: Duration) -> Standing {

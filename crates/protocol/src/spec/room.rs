@@ -39,6 +39,9 @@ pub struct Demand {
     pub max_queue_ms: f32,
     /// The rows that the next hop of a repair lacks, and is about to ask this replica for.
     pub owed_rows: u32,
+    /// It asks only for room that others leave. It is left off the wire unless it is set, which only the last field can be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_spare: bool,
 }
 
 /// Why a peer does not have a replica.

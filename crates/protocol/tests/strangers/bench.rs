@@ -283,6 +283,7 @@ pub fn demand(positions: u32) -> Demand {
         max_queue_ms: 10_000.0,
         tokens_per_trip: 1.0,
         owed_rows: 0,
+        is_spare: false,
     }
 }
 
