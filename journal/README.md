@@ -135,6 +135,7 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits; a model goes once its address answers with another |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |

@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 640
+## Fixed: 641
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -701,6 +701,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
+- [An old model's weights kept a volunteer from serving the new one](weights-an-old-model-fills-the-disk.md)
 - [A peer that ran from a model file only wrote its copies](weights-copies-of-a-file-are-only-written.md)
 - [A power cut soon after a fetch destroyed the swarm's last copy of some weights](weights-fetched-but-never-synced.md)
 - [No weights passed through a founder whose server gave under 105 kB/s](weights-never-pass-a-slow-server.md)

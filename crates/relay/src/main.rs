@@ -20,6 +20,7 @@ mod lab;
 mod lan;
 mod live;
 mod output;
+mod pause;
 mod plan;
 mod reference;
 mod runtime;
@@ -40,6 +41,7 @@ use std::io::Write;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 use relay_model::sandbox;
 #[cfg(target_os = "linux")]
@@ -79,6 +81,10 @@ enum Command {
     Up(up::Args),
     /// Volunteer this machine; without an invitation or --join it founds a swarm
     Serve(serve::Args),
+    /// Have this machine's peers hand their sessions over and free their memory, until `relay resume`
+    Pause(pause::Args),
+    /// Have paused peers serve again
+    Resume(pause::Args),
     /// Hold a conversation with a swarm's model
     Chat(chat::Args),
     /// Stream one session through a swarm
@@ -147,7 +153,14 @@ fn main() -> ExitCode {
     }
     let result = match command {
         Command::Up(args) => block_on_cores(up::run(args, output)),
-        Command::Serve(args) => block_on(serve::run(args, output)),
+        Command::Serve(args) => block_on(serve::run(args, output)).and_then(|comeback| {
+            let _ = stderr::Stderr.flush().and(std::io::stdout().flush());
+            comeback.map_or(Ok(()), |it| {
+                system::start_again(it.variable()).context("cannot start again, to pause")
+            })
+        }),
+        Command::Pause(args) => pause::pause(args, output),
+        Command::Resume(args) => pause::resume(args, output),
         Command::Chat(args) => block_on(chat::run(args, output)),
         Command::Generate(args) => block_on(generate::run(args, output)),
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),

@@ -59,6 +59,8 @@ pub enum Event {
     Serving {
         blocks: [u16; 2],
     },
+    /// `serve` holds nothing, until `relay resume` or its `--hours`.
+    Paused,
     /// `serve` cannot be dialed, and is now reached through this peer.
     Circuit {
         host: String,

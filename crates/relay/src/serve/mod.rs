@@ -4,13 +4,16 @@ pub mod budget;
 mod cgroup;
 mod contribution;
 mod data;
+mod disk;
 mod door;
 mod home;
 mod host_name;
+mod hours;
 mod last_span;
 mod offer;
 mod place;
 mod relayed;
+mod rest;
 mod seat;
 mod totals;
 
@@ -31,11 +34,14 @@ pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_byte
 use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
+use self::hours::Hours;
 use self::last_span::LastSpan;
 use self::offer::Offer;
 use self::place::Place;
 pub use self::place::default_socket;
 use self::relayed::Relayed;
+pub use self::rest::Comeback;
+use self::rest::Rest;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::Fetches;
@@ -77,6 +83,12 @@ pub struct Args {
     /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// Keep at most this much of weights on disk, such as 50GB, and hold no more blocks than fit
+    #[arg(long, env = "RELAY_DISK", value_name = "SIZE")]
+    disk: Option<ByteSize>,
+    /// Serve only at these times of day, such as 22-7 or 12:00-13:30,18-23, and pause at others
+    #[arg(long, env = "RELAY_HOURS", value_name = "FROM-TO", value_delimiter = ',')]
+    hours: Vec<Hours>,
     /// Send at most this many Mbit/s, and receive at most as many
     #[arg(long, env = "RELAY_BANDWIDTH", value_name = "MBIT", value_parser = flags::mbit)]
     bandwidth: Option<f32>,
@@ -112,13 +124,18 @@ enum Priority {
     Normal,
 }
 
-pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+/// If it ends only to rest, it says what the process is to start again with.
+pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             system::exit(0)
         });
     }
+    // A bootstrap node takes next to nothing, and others count on it. `relay up` stops its peers itself.
+    let is_exempt = args.die_with_parent || args.span == Some(0) && args.hours.is_empty();
+    let rest = if is_exempt { Rest::default() } else { Rest::new(args.data.as_deref(), &args.hours) };
+    rest.wait(output).await?;
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;
@@ -138,6 +155,10 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let place = Place::new(listen, args.announce.as_ref(), lan, &swarm, &memory);
     let place = if founds_by_invitation { place.in_invitation() } else { place };
     let (mut options, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
+    let comeback = Comeback::inherit();
+    if data.is_none() {
+        comeback.restore(&mut options);
+    }
     if let Some(data) = &data {
         match data.identity(&options.node, output).await {
             Ok(identity) => {
@@ -155,7 +176,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     memory.pin(&swarm, &options.node)?;
     if let Some(checkpoint) = options.node.model.checkpoint() {
         checkpoint.keep_chunks_in(&swarm.weights_dir(), args.data.is_some());
+        args.disk.into_iter().for_each(|size| checkpoint.limit_disk(size.0));
     }
+    disk::forget_left_models(&options.node, is_alone);
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
@@ -187,6 +210,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
     }
     let signals = StopSignals::catch()?;
+    rest.hold();
 
     output.event(&Event::listening(&peer))?;
     let (model, address) = (&node.model.info().name, peer.join_address());
@@ -243,12 +267,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mover = peer.mover();
     let invite_again = door.invite_again(&node, &peer, output);
     let result = tokio::select! {
-        result = follow(peer, fetches, signals, contribution, (memory, last_span), node.key, output) => result,
+        result = follow(peer, fetches, (signals, rest, comeback), contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
         Err(error) = invite_again, if args.invite => Err(error.into()),
-        () = door.keep_open(mover, output) => Ok(()),
+        () = door.keep_open(mover, output) => Ok(None),
     };
     door.close().await;
     result
@@ -258,13 +282,13 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 async fn follow(
     mut peer: Peer,
     mut fetches: Fetches,
-    mut signals: StopSignals,
+    (mut signals, rest, mut comeback): (StopSignals, Rest, Comeback),
     mut contribution: Contribution,
     (memory, last_span): (Memory, Option<LastSpan>),
     key: Option<SwarmKey>,
     output: Output,
-) -> anyhow::Result<()> {
-    let mut relayed = Relayed::default();
+) -> anyhow::Result<Option<Comeback>> {
+    let (mut relayed, mut is_pausing) = (Relayed::default(), false);
     let (mut leaving, mut reviews) = (false, tokio::time::interval(REVIEW_EVERY));
     loop {
         tokio::select! {
@@ -283,11 +307,20 @@ async fn follow(
                     output.event(&Event::Serving { blocks: ends(span) })?;
                     output.note(format_args!("serving blocks {span}"));
                 }
-                PeerEvent::Left => return Ok(contribution.tell()?),
+                PeerEvent::Left => {
+                    contribution.tell()?;
+                    return Ok((is_pausing && !leaving).then_some(comeback));
+                }
             },
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
                 memory.remember(report.acquaintances.clone()).await;
+                if !leaving && !is_pausing && rest.reason().is_some() {
+                    output.note("handing over sessions, to pause");
+                    comeback.note(peer.local_address(), &report.acquaintances);
+                    is_pausing = true;
+                    peer.leave();
+                }
                 relayed.update(&report.advert, key, output).await?;
                 contribution.update(report)?;
             }
@@ -366,6 +399,7 @@ impl Args {
             self.device.attach_if(model, Work::Span, output, suits)?;
         }
         let budget = budget(model.device());
+        let wanted = disk::fit(model, self.disk, wanted, budget.size(wanted, cache_positions)?.0)?;
         let (holding, cache_positions) = budget.size(wanted, cache_positions)?;
         if let Some(device) = model.device() {
             device.spread(&budget.room_on_gpus(cache_positions));

@@ -40,7 +40,7 @@ use crate::output::Output;
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
 /// A peer that starts alone keeps calling so many remembered peers. Dead ones slow its DHT lookups for good.
-const MOST_CALLED: usize = 8;
+pub const MOST_CALLED: usize = 8;
 
 /// A node rejoins through at most so many remembered peers: those that answer this soon after the first.
 const MOST_REJOINED: usize = 3;
