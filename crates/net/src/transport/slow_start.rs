@@ -127,6 +127,10 @@ impl Congestion {
     }
 }
 
+pub(super) fn has_retransmitted(descriptor: RawFd) -> bool {
+    tcp_info(descriptor).is_some_and(|info| info.tcpi_total_retrans > 0)
+}
+
 pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {
     let info = tcp_info(descriptor)?;
     // A socket whose address or route is gone sends nothing, and probes as if the other side's window were closed. Probes count

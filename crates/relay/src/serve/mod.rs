@@ -1,5 +1,6 @@
 //! `relay serve`: volunteers this machine.
 
+mod allowance;
 pub mod budget;
 mod cgroup;
 mod contribution;
@@ -26,11 +27,12 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use relay_model::Model;
 use relay_model::device::Device;
-use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
+use relay_net::{Members, NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
+pub use self::allowance::Allowance;
 use self::budget::Budget;
-pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
+pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes, gpu_memory};
 use self::contribution::Contribution;
 use self::door::{Door, Wishes};
 use self::home::Home;
@@ -47,6 +49,7 @@ use crate::failure::BadInput;
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::lan::Lan;
+use crate::members::{keep_way_in, tell_waits};
 use crate::output::{Event, Output, ends};
 use crate::swarm::{Fallback, Invited, Memory, Swarm};
 use crate::system::{self, StopSignals};
@@ -64,6 +67,14 @@ pub struct Args {
     /// Print an invitation for friends. A founder also makes its swarm private, and listens on 0.0.0.0:4001
     #[arg(long, env = "RELAY_INVITE", value_parser = clap::builder::BoolishValueParser::new())]
     invite: bool,
+    /// Found a swarm as with --invite, but give each person an invitation of their own, with `relay members`
+    #[arg(long, env = "RELAY_MEMBERS", value_parser = clap::builder::BoolishValueParser::new())]
+    members: bool,
+    /// In a swarm with members, serve even if nobody can say who was removed while this peer was away
+    // It lets two members go on with nobody else online. It is off since the other may be the one who was removed, so give it
+    // only if you know that they were not. See journal/members.md.
+    #[arg(long, env = "RELAY_ASSUME_CURRENT", value_parser = clap::builder::BoolishValueParser::new())]
+    assume_current: bool,
     #[command(flatten)]
     device: DeviceFlag,
     /// What to call this peer on dashboards and in `relay status`
@@ -80,9 +91,9 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
+    /// Use at most this much memory, such as 4GB, and as much of a GPU's. With 12GB+64GB it fills a card and then the machine's own [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    memory: Option<Allowance>,
     /// Keep at most this much of weights on disk, such as 50GB, and hold no more blocks than fit
     #[arg(long, env = "RELAY_DISK", value_name = "SIZE")]
     disk: Option<ByteSize>,
@@ -126,6 +137,7 @@ enum Priority {
 
 /// If it ends only to rest, it says what the process is to start again with.
 pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>> {
+    let args = Args { invite: args.invite || args.members, ..args };
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -140,7 +152,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;
     let Home { data, mut memory, model, founds_by_invitation, key_file } =
-        Home::open(args.data.as_deref(), args.invite, &mut swarm, output)?;
+        Home::open(args.data.as_deref(), args.invite, args.members, &mut swarm, output)?;
+    let members = swarm.key.and_then(SwarmKey::members);
+    ensure!(
+        !args.members || members.is_some_and(Members::is_founder),
+        BadInput(
+            "--members founds a swarm, so give it no other's invitation, key or --data; is RELAY_JOIN set?"
+                .into()
+        )
+    );
+    members.filter(|_| args.assume_current).inspect(|members| members.assume_current());
     if args.die_with_parent && data.is_none() {
         memory = Memory::default();
     }
@@ -154,7 +175,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     let lan = args.lan.or(earlier.unwrap_or_default());
     let place = Place::new(listen, args.announce.as_ref(), lan, &swarm, &memory);
     let place = if founds_by_invitation { place.in_invitation() } else { place };
-    let (mut options, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
+    let (mut options, offer, is_alone) = args.peer_options(&swarm, model, &place, &memory, output).await?;
     let comeback = Comeback::inherit();
     if data.is_none() {
         comeback.restore(&mut options);
@@ -182,7 +203,6 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
-    let offer = Offer::of(&options);
     let mut door = Door::default();
     if !args.die_with_parent {
         let wishes = args.wishes(&swarm, &place, if founds_by_invitation { place.listen } else { listen });
@@ -203,6 +223,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     }
     memory.pin_place(&peer, place.listen, place.announce, place.announce_text, place.lan)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
+    if let Some(invitation) = invitation.as_ref().filter(|_| members.is_some()) {
+        keep_way_in(invitation, &node, swarm.key_file.as_deref(), output);
+    }
     if !args.die_with_parent {
         let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
         for target in named.chain(invitation.as_ref().and_then(|it| it.targets().next())) {
@@ -214,7 +237,15 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
 
     output.event(&Event::listening(&peer))?;
     let (model, address) = (&node.model.info().name, peer.join_address());
-    if let Some(invitation) = &invitation {
+    if let Some(members) = members.filter(|_| args.invite) {
+        output.note(format_args!("In a swarm that runs {model}, as `{}`.", members.own_name()));
+        let data =
+            args.data.iter().filter(|_| members.is_founder()).map(|it| format!(" --data {}", it.display()));
+        let data = String::from_iter(data);
+        output.note(format_args!(
+            "The founder invites each person, and herself, with `relay members add NAME{data}`."
+        ));
+    } else if let Some(invitation) = &invitation {
         output.note(format_args!("In a swarm that runs {model}."));
         door::invite(invitation, key_file.as_deref(), output)?;
         if swarm.is_invited() && node.key.is_some() {
@@ -265,13 +296,14 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     };
     let contribution = Contribution::new(args.report_every, output);
     let mover = peer.mover();
-    let invite_again = door.invite_again(&node, &peer, output);
+    let invite_again = door.invite_again(&node, &peer, swarm.key_file.clone(), output);
     let result = tokio::select! {
         result = follow(peer, fetches, (signals, rest, comeback), contribution, (memory, last_span), node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
         Err(error) = invite_again, if args.invite => Err(error.into()),
+        Err(error) = tell_waits(members, output) => Err(error.into()),
         () = door.keep_open(mover, output) => Ok(None),
     };
     door.close().await;
@@ -369,7 +401,7 @@ impl Args {
         place: &Place,
         memory: &Memory,
         output: Output,
-    ) -> anyhow::Result<(PeerOptions, bool)> {
+    ) -> anyhow::Result<(PeerOptions, Offer, bool)> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
@@ -391,8 +423,7 @@ impl Args {
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
         let (model, wanted) = (&node.model, self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)));
         let budget = |device: Option<&dyn Device>| {
-            Budget::new(self.memory, model.footprint(), all.end, model.info().context)
-                .with_device(self.memory, device)
+            Budget::new(self.memory, model.footprint(), all.end, model.info().context).with_device(device)
         };
         if self.span != Some(0) {
             let suits = |device: &dyn Device| budget(Some(device)).size(wanted, cache_positions).map(drop);
@@ -402,7 +433,7 @@ impl Args {
         let wanted = disk::fit(model, self.disk, wanted, budget.size(wanted, cache_positions)?.0)?;
         let (holding, cache_positions) = budget.size(wanted, cache_positions)?;
         if let Some(device) = model.device() {
-            device.spread(&budget.room_on_gpus(cache_positions));
+            device.spread(&budget.room_on_gpus(cache_positions), budget.left_over(holding, cache_positions));
         }
         let options = PeerOptions {
             listen: place.socket(&node.join, memory, output).await,
@@ -415,6 +446,7 @@ impl Args {
             cost: Cost { step_ms, position_ms, context_ms: 0.0 },
             ..PeerOptions::new(node, holding)
         };
-        Ok((options, is_alone))
+        let offer = Offer::of(&options, &budget);
+        Ok((options, offer, is_alone))
     }
 }
