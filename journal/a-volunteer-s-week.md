@@ -28,7 +28,9 @@ Within a model, a part goes only once another copy is proved. Nobody can prove o
 | --- | --- |
 | any other model in the folder that no process has locked | swarms may share a folder, and a paused peer may have the last copy of its blocks |
 | any other model in a `--data` folder | it misses the default folder, and takes a founder's copies, whose files may be gone |
-| **a model whose address, as the user named it, now answers with another** | the swarm itself has said so. The note lies beside the store, so it outlasts `swarm.json`, and shows that `relay` made that store |
+| **a model whose address, as the user named it, now answers with another** | the swarm itself has said so. A note for each model, in `--data` or the cache, outlasts `swarm.json` |
+
+The notes first lay beside the stores. There a note took the page that a tight disk needed for a block.
 
 Such a model goes when its room is needed, and otherwise after a week, in case the founder goes back. Two swarms that take turns at one address are taken for one.
 A store from an earlier release gets its note when its model is next served, so one that was left before then stays.

@@ -14,6 +14,7 @@ from harness import ENVIRONMENT, MODEL, RELAY, Process, reference, run, until
 def home(monkeypatch, tmp_path):
     """A pause reaches all of a user's peers."""
     monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setitem(ENVIRONMENT, "XDG_CACHE_HOME", str(tmp_path / "cache"))
 
 
 def resident_mb(peer):
@@ -135,6 +136,6 @@ def test_with_room_to_spare_a_left_model_goes_after_a_week(swarm, models, tmp_pa
     second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen 127.0.0.1:{first.address.split('/')[4]}"))
     volunteer(swarm, second, weights)
     assert (old / "block-0").exists()
-    os.utime(old.with_suffix(".left"), (0, time.time() - 8 * 24 * 3600))
+    os.utime(tmp_path / f"cache/relay/models/{old.name}.left", (0, time.time() - 8 * 24 * 3600))
     volunteer(swarm, second, weights)
     assert not old.exists()

@@ -1,6 +1,6 @@
 //! The folder in which several models' stores lie side by side: how much they may take, and which of them may go.
 //!
-//! Beside a store, `NAME.joined` has the address at which its swarm was joined. When another model is found there, the note is renamed
+//! In a folder of notes, a store's `NAME.joined` has the address at which its swarm was joined. When another model is found there, the note is renamed
 //! `NAME.left`. Only such a store is deleted with no proof of another copy, and of its files only those that are named as parts are.
 
 use super::{Checkpoint, Chunk, Store, part_lock};
@@ -41,8 +41,11 @@ impl Checkpoint {
             return Ok(());
         };
         let own = self.manifest.parts().filter(|&part| Some(part) == new || self.has_begun(part));
-        let others = beside(store, "").into_iter().flat_map(|folder| parts_in(&folder));
-        let others = others.filter_map(|part| Some(part.metadata().ok()?.len()));
+        let stores = others(store, store.folder().parent(), "");
+        let others = stores
+            .iter()
+            .flat_map(|folder| parts_in(folder))
+            .filter_map(|part| Some(part.metadata().ok()?.len()));
         let bytes: u64 = own.map(|part| self.manifest.part(part).bytes).chain(others).sum();
         if bytes <= limit {
             return Ok(());
@@ -51,30 +54,35 @@ impl Checkpoint {
         Err(io::Error::new(io::ErrorKind::QuotaExceeded, problem))
     }
 
-    /// Notes that this model is in use, and that the node which its user named has just said so, if it is `joined_at`. The swarm there
+    /// Writes in the folder `notes` that this model is in use, and that the node which its user named has just said so, if it is `joined_at`. The swarm there
     /// has then left any other model.
-    pub fn note_swarm(&self, joined_at: Option<&str>) -> io::Result<()> {
+    pub fn note_swarm(&self, notes: &Path, joined_at: Option<&str>) -> io::Result<()> {
         let Some(store) = self.store_or_copies() else { return Ok(()) };
-        let own = store.folder().with_extension(JOINED);
+        let _ = store.notes.set(notes.into());
+        let own = notes.join(store.folder().file_name().unwrap_or_default()).with_extension(JOINED);
         let _ = fs::rename(own.with_extension(LEFT), &own);
         let Some(address) = joined_at.map(str::as_bytes) else { return Ok(()) };
-        for note in beside(store, JOINED).into_iter().filter(|note| relay_disk::holds(note, address)) {
+        for note in
+            others(store, Some(notes), JOINED).into_iter().filter(|note| relay_disk::holds(note, address))
+        {
             File::options().write(true).open(&note)?.set_modified(SystemTime::now())?;
             fs::rename(&note, note.with_extension(LEFT))?;
         }
-        relay_disk::create_folder(own.parent().expect("a store is in a folder"), Readers::Usual)?;
+        relay_disk::create_folder(notes, Readers::Usual)?;
         relay_disk::update(&own, address, Readers::Usual)
     }
 
     /// Deletes the model that its swarm left first, if that was at least so long `ago`, but for parts that a running node uses.
     /// Says in which folder, if it has deleted anything.
     pub fn delete_left_model(&self, ago: Duration) -> Option<PathBuf> {
+        let store = self.store_or_copies()?;
         let left_at = |note: PathBuf| Some((note.metadata().ok()?.modified().ok()?, note));
-        let mut notes = Vec::from_iter(beside(self.store_or_copies()?, LEFT).into_iter().filter_map(left_at));
+        let mut notes =
+            Vec::from_iter(others(store, Some(store.notes.get()?), LEFT).into_iter().filter_map(left_at));
         notes.sort();
         notes.retain(|(at, _)| at.elapsed().unwrap_or_default() >= ago);
         notes.into_iter().find_map(|(_, note)| {
-            let folder = note.with_extension("");
+            let folder = store.folder().with_file_name(note.file_stem()?);
             let delete =
                 |part: &PathBuf| part_lock::exclusive(part).and_then(|_lock| part_lock::delete(part)).is_ok();
             let deleted = parts_in(&folder).into_iter().filter(delete).count();
@@ -86,15 +94,15 @@ impl Checkpoint {
     }
 }
 
-/// The other stores, or their notes with this `extension`.
-fn beside(store: &Store, extension: &str) -> Vec<PathBuf> {
+/// The other stores in `folder`, or their notes with this `extension`.
+fn others(store: &Store, folder: Option<&Path>, extension: &str) -> Vec<PathBuf> {
     let own = store.folder().file_name().unwrap_or_default();
     let is_wanted = |path: &PathBuf| {
         let name = path.file_stem().unwrap_or_default();
         let is_store = name.len() == own.len() && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit);
         is_store && name != own && path.extension().unwrap_or_default() == extension
     };
-    store.folder().parent().into_iter().flat_map(entries).filter(is_wanted).collect()
+    folder.into_iter().flat_map(entries).filter(is_wanted).collect()
 }
 
 fn parts_in(folder: &Path) -> Vec<PathBuf> {

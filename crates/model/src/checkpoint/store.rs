@@ -21,6 +21,8 @@ pub struct Store {
     folder: PathBuf,
     /// The most bytes that it and the stores beside it may take.
     pub limit: OnceLock<u64>,
+    /// The folder that says which of those their swarms have left.
+    pub notes: OnceLock<PathBuf>,
     /// The locks on the parts that this process counts on.
     reserved: Mutex<Vec<(Part, File)>>,
     /// Held while a part is synced, so that no sync succeeds before an earlier one's failure is dealt with.
@@ -33,6 +35,7 @@ impl Store {
         Store {
             folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]),
             limit: OnceLock::new(),
+            notes: OnceLock::new(),
             reserved: Mutex::default(),
             syncing: Mutex::default(),
         }

@@ -1,5 +1,6 @@
 //! `--disk`, and the weights of models that the swarm has left.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -9,6 +10,7 @@ use relay_protocol::Holding;
 
 use super::budget::length;
 use crate::failure::BadInput;
+use crate::flags::cache_dir;
 
 /// Until then a founder can go back to a model, and its volunteers still have their blocks, unless they needed the room.
 const GRACE: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -48,15 +50,16 @@ fn bytes(checkpoint: &Checkpoint, blocks: u16, holding: Holding) -> u64 {
 }
 
 /// Notes where `node` has found its model, and from then on deletes those that were left long ago.
-pub fn forget_left_models(node: &NodeOptions, is_alone: bool) {
+pub fn forget_left_models(node: &NodeOptions, is_alone: bool, data: Option<&Path>) {
     let Some(checkpoint) = node.model.checkpoint() else { return };
     // A peer that is merely remembered may have stayed behind, or have gone to another swarm.
     let named = node
         .join
         .first()
         .filter(|first| !is_alone && !node.is_founder() && !node.remembered.contains(&first.0.id));
-    if let Err(error) = checkpoint.note_swarm(named.map(|it| &*it.0.address.0)) {
-        tracing::info!("cannot note this swarm beside its weights: {error}");
+    let notes = data.map_or_else(|| cache_dir().join("models"), Path::to_owned);
+    if let Err(error) = checkpoint.note_swarm(&notes, named.map(|it| &*it.0.address.0)) {
+        tracing::info!("cannot note this swarm in {}: {error}", notes.display());
     }
     let model = node.model.clone();
     std::thread::spawn(move || {

@@ -199,7 +199,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
         checkpoint.keep_chunks_in(&swarm.weights_dir(), args.data.is_some());
         args.disk.into_iter().for_each(|size| checkpoint.limit_disk(size.0));
     }
-    disk::forget_left_models(&options.node, is_alone);
+    disk::forget_left_models(&options.node, is_alone, args.data.as_deref());
     memory.wait_for_web(options.node.model.clone());
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
