@@ -80,7 +80,8 @@ def test_a_batch_that_fills_the_swarm_gives_way(swarm, start, tmp_path):
     until(lambda: gateway.metric("gateway_tokens_total"))
     answer = gateway.openai.completions.create(model=MODEL, prompt=[9] * 800, max_tokens=2, temperature=0)
     assert proof(answer.choices[0]) == reference([9] * 800, 2)
-    assert usage(Client(gateway.url))["anyone"].refusals and not read_batch(tmp_path / "out")
+    assert not read_batch(tmp_path / "out")
+    until(lambda: usage(Client(gateway.url))["anyone"].refusals)
     assert end(batch)[0] == 0
     assert_each_is_answered_once_and_exactly(tmp_path, bodies)
 
