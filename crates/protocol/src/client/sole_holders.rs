@@ -1,7 +1,8 @@
 //! A session's unverified blocks, and the one peer that it trusts with each.
 
+use crate::client::shared::longest_for_rows;
 use crate::routing::holes;
-use crate::{NodeId, Span};
+use crate::{Advert, NodeId, Span};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct SoleHolders {
@@ -59,6 +60,18 @@ impl SoleHolders {
         let is_relieved = |peer, span| !self.trusts(peer, span) && self.verified(span).is_empty();
         self.relieved =
             earlier.filter(|&(peer, span)| is_relieved(peer, span) && still_serves(peer)).collect();
+    }
+
+    /// The positions that a `peer` has room for. A sole holder that shares its other `blocks` needs a replica for each stretch of either
+    /// kind, and then memory for their rows runs out before its KV cache does.
+    pub fn room_on(&self, peer: &Advert, blocks: Span) -> u32 {
+        let own = self.iter().filter(|it| it.0 == peer.contact.id).count();
+        if own == 0 {
+            return peer.cache_positions;
+        }
+        let replicas = own + self.verified(peer.span.intersect(blocks)).len();
+        // With more it is likely to share some stretches with two others, and so not to be needed there.
+        peer.cache_positions.min(longest_for_rows(peer, replicas.min(3)))
     }
 
     /// Those of `blocks` that are verified.

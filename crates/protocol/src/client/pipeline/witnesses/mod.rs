@@ -86,6 +86,14 @@ impl Pipeline {
         self.witnesses().iter().filter(is_present).map(|it| (it.peer, it.span))
     }
 
+    /// Whether its witnesses are worth showing in place of those that were `shown`: all have been granted, or a new one has begun to confirm.
+    pub fn has_other_witnesses(&self, shown: &[(NodeId, Span)]) -> bool {
+        let has_begun = |it: &Replica| it.receipted > 0 && !shown.contains(&(it.peer(), it.span));
+        !self.present_witnesses().eq(shown.iter().copied())
+            && (self.replicas.witnessing().all(|it| it.is_some_and(Replica::is_granted))
+                || self.replicas.witnessing().flatten().any(|it| it.is_witness() && has_begun(it)))
+    }
+
     /// From now on these `sole` holders need no witness. They get one again in those of their blocks that a second holder has `deserted`.
     pub fn set_sole(&mut self, now: Time, sole: SoleHolders, deserted: Vec<Span>) {
         (self.replicas.sole, self.witnesses.deserted) = (sole, deserted);

@@ -96,6 +96,7 @@ impl<'a> WitnessSearch<'a> {
         }
         let is_worth_it = !shared.lag.is_busy() || !self.deserted.is_empty();
         let mut choices = self.choices(is_worth_it.then_some((Role::Standby, false)));
+        choices.leave_out_short_of_rows(self.hops);
         choices.keep(Replica::is_witness);
         choices.make_last_resorts(|it| !is_fit(it.advert.contact.id, it.span));
         self.best(&mut choices, Urgency::Migration).map_or(Finding::Keep, |best| {
@@ -163,7 +164,9 @@ impl<'a> WitnessSearch<'a> {
             let current = current.filter(|it| self.unfit(choices, it).is_none());
             let best = choices.planner().chain(urgency, current.as_ref())?;
             let Some(unfit) = self.unfit(choices, &best) else { return Some(best) };
-            choices.leave_out_blocks(unfit.peer, unfit.span);
+            if !choices.leave_out_uncut(&best, self.hops) {
+                choices.leave_out_blocks(unfit.peer, unfit.span);
+            }
         }
     }
 

@@ -204,10 +204,16 @@ impl Audit {
     }
 
     fn on_outvoted(&mut self, scene: &mut Scene<'_>, blocks: Span, peers: &[NodeId]) -> Ruling {
+        if peers.iter().all(|&peer| self.is_outvoted(peer)) && !self.may_try_again(scene, blocks, peers) {
+            return Ruling::Wait;
+        }
         tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, "outvoted");
         self.note_parties(scene, peers);
         self.decide_against(scene, peers);
         self.discredited.extend(peers);
+        self.done_without.extend(peers);
+        self.test.repeat_if_over(scene.now);
+        self.test_at = scene.now;
         self.strikes.add_proven(peers);
         let barred = self.bar(scene);
         let are_spoilt =
@@ -215,6 +221,18 @@ impl Audit {
         let is_spoilt = scene.pipeline.close_spoilt(scene.now, scene.shared, scene.progress, are_spoilt);
         self.repaired_at = Some(scene.now);
         if is_spoilt { Ruling::TakeBack } else { Ruling::Wait }
+    }
+
+    /// Whether it is time for a new try after these `peers` have been outvoted again. If the swarm cannot spare them, that is a rematch.
+    fn may_try_again(&mut self, scene: &mut Scene<'_>, blocks: Span, peers: &[NodeId]) -> bool {
+        self.bar(scene);
+        let have_passed = |test: &KnownAnswers| peers.iter().all(|&peer| test.has_marked(peer, blocks));
+        let is_due = peers.iter().any(|peer| self.strikes.barred().contains(peer))
+            || self.rematches.is_due(scene.now, &mut self.test, have_passed);
+        if is_due {
+            self.rematches.on_try();
+        }
+        is_due
     }
 
     /// Waits for a third replica if one is at work. Otherwise the parties compute again: at once if that is worth a try, or else after a rest.
@@ -270,7 +288,12 @@ impl Audit {
         let is_first =
             self.strikes.add(&Vec::from_iter(peers.iter().copied().filter(|it| !known.contains(it))));
         self.note_parties(scene, peers);
-        self.test.repeat(now);
+        // Disputes may follow each other faster than a test is answered.
+        if is_first {
+            self.test.repeat(now)
+        } else {
+            self.test.repeat_if_over(now)
+        }
         self.test_at = now;
         scene.pipeline.set_disputants(now, is_split.then(|| (blocks, peers.clone())));
         self.dispute = Some(Dispute {

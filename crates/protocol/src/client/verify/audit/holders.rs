@@ -24,7 +24,9 @@ impl Audit {
         let doubtful = short_of(pipeline.blocks(), own(), needed).into_iter().reduce(Span::hull)?;
         let all = Vec::from_iter(holders(shared, 0).filter(|it| it.1.overlaps(doubtful)).chain(own()));
         let may_serve = |&(peer, span): &(NodeId, Span)| {
-            !(self.liars.contains_key(&peer) || self.is_discredited(peer) && self.is_sole_in(peer, span))
+            !(self.liars.contains_key(&peer)
+                || self.is_outvoted(peer)
+                || self.is_discredited(peer) && self.is_sole_in(peer, span))
         };
         let is_held = |block| all.iter().any(|it| it.1.contains(block));
         let needed = |block| if is_held(block) { needed(block) } else { 0 };

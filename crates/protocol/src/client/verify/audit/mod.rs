@@ -300,6 +300,11 @@ impl Audit {
         Some(GenerateError::NoWitness { blocks })
     }
 
+    /// Whether a peer has been outvoted, and no token has been confirmed since.
+    fn is_outvoted(&self, peer: NodeId) -> bool {
+        self.discredited.contains(&peer) && self.done_without.contains(&peer)
+    }
+
     /// Whether a peer must not serve this session unchecked.
     fn is_discredited(&self, peer: NodeId) -> bool {
         self.liars.contains_key(&peer) || self.discredited.contains(&peer)
