@@ -95,7 +95,7 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
-    /// Whether such a request's sessions have a second chain.
+    /// Whether such a request's sessions have witnesses.
     pub fn verifies(&self, verify: Option<bool>) -> bool {
         self.client(verify).verifies()
     }

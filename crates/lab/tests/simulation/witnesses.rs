@@ -6,15 +6,14 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use relay_lab::history::{End, Hop, Ms, NoticeKind};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
-use relay_protocol::{Computed, Strategy};
+use relay_protocol::Computed;
 
 use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms};
 
 const THREE_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [0, 4], [4, 8], [4, 8], [4, 8]];
 
 fn witnessed(pins: &[[u16; 2]], settings: &[&str]) -> Story {
-    let strategy = Strategy { witnesses: true, ..Strategy::default() };
-    Story::following(strategy, pins, &[&["expect.verified=true"], settings].concat())
+    Story::with(pins, &[&["expect.verified=true"], settings].concat())
 }
 
 impl Story {

@@ -112,7 +112,7 @@ impl Demand {
         self.rank >> 32 > 0
     }
 
-    /// Whether another chain of the session needs as much room, on another holder if there is one: the last bit of its rank says so.
+    /// Whether the session's hop and its witness each need this room, on two holders: the last bit of its rank says so.
     pub(crate) fn is_verified(&self) -> bool {
         self.rank & 1 == 1
     }

@@ -46,9 +46,7 @@ fn an_answer_whose_successor_has_three_of_its_hops_goes_on() {
     never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
 }
 
-// Known issue: journal/bugs/k20-an-undecided-dispute-is-replayed.md
 #[test]
-#[should_panic(expected = "shows LongWait")]
 fn a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long() {
     never_show(Symptom::LongWait, &[(831365, liars_by_default())]);
 }

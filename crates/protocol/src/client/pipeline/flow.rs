@@ -56,10 +56,6 @@ impl Flow {
         &self.outputs
     }
 
-    pub fn set_outputs(&mut self, outputs: ActivationLog) {
-        self.outputs = outputs;
-    }
-
     pub fn ring(&self) -> &Ring {
         &self.ring
     }
@@ -294,8 +290,7 @@ impl Flow {
         let [first, last] = [replicas.hops().next(), replicas.hops().next_back()].map(Option::flatten);
         let Some((first, last)) = first.zip(last) else { return false };
         // A ring would run on while a late client falls further behind.
-        let must_rest =
-            !shared.rest(now, progress.pace_ms).is_zero() || shared.rations_downlink(progress.chains);
+        let must_rest = !shared.rest(now, progress.pace_ms).is_zero() || shared.rations_downlink();
         let may_close = !must_rest
             && ring::can_send_history(progress)
             && !ring::may_overrun(progress, self.outputs.limit());

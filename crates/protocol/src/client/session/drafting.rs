@@ -1,4 +1,4 @@
-//! Which guesses a session sends down its chains: those that are likely to save more than they cost everybody else.
+//! Which guesses a session sends down its chain: those that are likely to save more than they cost everybody else.
 
 use super::guesses::Guesses;
 use super::stream::{Phase, Stream};

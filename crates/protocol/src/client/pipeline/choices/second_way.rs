@@ -2,7 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Choices, Context};
+use super::Choices;
 use crate::client::pipeline::{Hop, neighbours};
 use crate::client::planner::{Choice, Held};
 use crate::client::replica::Replica;
@@ -33,13 +33,10 @@ impl<'a> Choices<'a> {
         }
     }
 
-    /// Fits these choices of hops to the session's witnesses, or to its other pipeline unless the route `is_troubled`.
-    pub fn mind_the_second_way(&mut self, is_troubled: bool) {
+    /// Fits these choices of hops to the session's witnesses.
+    pub fn mind_the_second_way(&mut self) {
         self.spare_witnesses();
         self.count_recuts();
-        if !is_troubled {
-            self.leave_out_spares();
-        }
     }
 
     /// Leaves the witnesses out, but for blocks that would have no choice left. A hop that took its witness's place would leave that to be filled.
@@ -199,13 +196,5 @@ impl<'a> Choices<'a> {
 
     pub fn are_kept(&self, path: &Path) -> bool {
         path.iter().all(|&(index, _)| self.list[index].is_kept)
-    }
-
-    /// Takes away the peers that stand by for another pipeline, unless this one has turned to them already.
-    fn leave_out_spares(&mut self) {
-        let Context { excluded, replicas, .. } = self.context;
-        let is_used = |peer| replicas.iter().any(|it| it.is_active() && it.peer() == peer);
-        self.list
-            .retain(|it| !excluded.spares.contains(&it.advert.contact.id) || is_used(it.advert.contact.id));
     }
 }

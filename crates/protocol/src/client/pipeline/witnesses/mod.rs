@@ -21,8 +21,8 @@ use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::{Phase, Replica};
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
-use crate::limits::{NOTABLE_PAUSE, SEARCH_PERIOD};
-use crate::time::{from_ms, to_ms};
+use crate::limits::SEARCH_PERIOD;
+use crate::time::from_ms;
 use crate::{NodeId, Span, Time};
 
 pub(super) struct Witnesses {
@@ -279,9 +279,7 @@ impl Pipeline {
         if next.is_empty() || self.witnesses.disputed.is_some() || self.state.is_broken() {
             return;
         }
-        // A longer chain of them is always a moment behind the present one, however long it has kept up.
-        let lag = (1.0 + to_ms(NOTABLE_PAUSE) / progress.pace_ms) * progress.tokens_per_trip;
-        let position = self.witnesses.step.0.saturating_sub(lag as u32).max(1);
+        let position = progress.keeping_up_with(self.witnesses.step.0);
         let is_ready = |hop: &Hop| self.replicas.get(hop.epoch).is_some_and(|it| it.receipted >= position);
         let chain = cuts::spliced(self.witnesses(), next, is_ready);
         if chain != self.witnesses() && cuts::vouching_for_itself(hops, &chain, &self.replicas.sole).is_none()

@@ -10,8 +10,8 @@ use crate::client::replica::{Phase, Purpose, Replica};
 use crate::client::shared::{Ceiling, Shared};
 use crate::client::sole_holders::SoleHolders;
 use crate::client::verify::census;
-use crate::client::verify::disputes::holders;
-use crate::limits::{EXPIRY_PERIOD, MISSED_ANSWER_PATIENCE};
+use crate::client::verify::holders::holders;
+use crate::limits::{EXPIRY_PERIOD, MISSED_ANSWER_PATIENCE, RENEWAL_PERIOD};
 use crate::routing::holes;
 use crate::{Advert, NodeId, Span, Time};
 
@@ -34,6 +34,8 @@ pub(super) struct Unverified {
     pub awaits_census: bool,
     /// The KV cache that a holder needs to count as a witness.
     least_cache: u32,
+    /// The period in which it has last looked whether they must take the known-answer test again.
+    test_round: Option<u64>,
 }
 
 impl Unverified {
@@ -80,6 +82,17 @@ impl Audit {
         }
         if now >= self.unverified.heirs_at && !self.sole().is_empty() {
             self.review_heirs(scene);
+        }
+        self.retest_sole_holders(now);
+    }
+
+    /// Nothing else would show that a sole holder has begun to compute wrongly. All sessions ask together, so that one run answers them.
+    fn retest_sole_holders(&mut self, now: Time) {
+        let round = now.as_nanos() / RENEWAL_PERIOD.as_nanos() as u64;
+        let Unverified { sole, test_round, .. } = &mut self.unverified;
+        if test_round.replace(round).is_some_and(|it| it < round) && !sole.is_empty() {
+            self.test.repeat_without(now, |peer| !sole.has(peer));
+            self.test_at = now;
         }
     }
 
@@ -166,7 +179,7 @@ impl Audit {
 
     /// Whether other holders have caught up in all a `hop`'s blocks, and count as second ones.
     fn has_witness_again(&self, scene: &Scene<'_>, hop: &Replica) -> bool {
-        let position = scene.progress.released.position;
+        let position = scene.progress.keeping_up_with(scene.progress.released.position);
         let keeps_up = |it: &&Replica| {
             it.is_witness()
                 && it.phase == Phase::Ready

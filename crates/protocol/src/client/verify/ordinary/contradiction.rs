@@ -1,22 +1,18 @@
-//! Whether a session's delivered tokens still stand.
+//! Whether an ordinary session's delivered tokens still stand.
 //!
-//! They *rest on* those hops of the last token that no witness checked. Earlier hops do not count, since each replay has reproduced
+//! They *rest on* the hops of the last token. Earlier hops do not count, since each replay has reproduced
 //! what they sent. Such a hop is *in question* once its peer has been convicted, or a chain with another holder in its place has
 //! given other rows. It would reproduce its own faults, so from then on its word counts for nothing. No token is delivered until
 //! a chain without it has reproduced the tokens, or a peer of the chain that spoke against it has been shown to be wrong.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 
-use super::Verifier;
-use crate::client::pipeline::Dispute;
-use crate::client::progress::Progress;
+use super::Ordinary;
+use crate::client::pipeline::{Dispute, Pipeline};
 use crate::client::shared::Shared;
+use crate::client::verify::holders::SEARCH_FOR_A_JUDGE;
+use crate::client::verify::{Scene, next_rows};
 use crate::{GenerateError, NodeId, Span, Time};
-
-/// Time to hear of the holders that there are. With the repair before it, the user has waited less than 10 s.
-pub(super) const SEARCH_FOR_A_JUDGE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Standing {
@@ -54,23 +50,15 @@ impl Standing {
         self.objections.iter().filter_map(|it| Some((it.against?, it.blocks)))
     }
 
-    pub fn rests_on(&self, peer: NodeId) -> bool {
-        self.rests_on.iter().any(|hop| hop.0 == peer)
-    }
-
     /// Whether the tokens rest on a peer, or it has spoken against them.
     pub fn involves(&self, peer: NodeId) -> bool {
-        self.rests_on(peer) || self.objections.iter().any(|it| it.raised_by.contains(&peer))
+        self.rests_on.iter().any(|hop| hop.0 == peer)
+            || self.objections.iter().any(|it| it.raised_by.contains(&peer))
     }
 
-    /// The peer that the tokens rest on in a block, unless that was checked.
-    pub fn unchecked(&self, block: u16) -> Option<NodeId> {
-        self.rests_on.iter().find(|hop| hop.1.contains(block)).map(|hop| hop.0)
-    }
-
-    pub fn on_token(&mut self, unchecked: impl Iterator<Item = (NodeId, Span)>) {
+    pub fn on_token(&mut self, hops: impl Iterator<Item = (NodeId, Span)>) {
         self.rests_on.clear();
-        self.rests_on.extend(unchecked);
+        self.rests_on.extend(hops);
     }
 
     /// Takes the `hops` that a chain has had since the last token, whose rows at a `boundary` differ from those that came before.
@@ -136,85 +124,62 @@ impl Standing {
     }
 }
 
-impl Verifier {
-    /// Notes each chain that has come to contradict the delivered tokens.
-    pub(super) fn hear_objections(&mut self, now: Time) {
-        let last = self.lead().blocks().end;
-        let recruit = self.recruiting.as_mut().and_then(|it| it.recruit.as_mut()).map(|it| &mut it.side);
-        for side in self.sides.iter_mut().chain(recruit) {
-            let Some(dispute) = side.pipeline.dispute else { continue };
-            side.note_hops();
-            match dispute {
-                _ if side.new_hops.iter().any(|hop| self.liars.contains_key(&hop.0)) => {}
-                // The model gave numbers there before.
-                Dispute::ReplayedNan(_) => side.new_hops.iter().for_each(|hop| self.standing.overrule(hop.0)),
-                // A new chain has no earlier rows but the last, so elsewhere its peers differ only from each other.
-                Dispute::Mismatch(boundary) if side.is_on_trial && boundary < last => {
-                    self.standing.on_discord(&Vec::from_iter(
-                        side.new_hops.iter().copied().filter(|hop| hop.1.start <= boundary),
-                    ));
-                }
-                Dispute::Mismatch(boundary) => {
-                    self.standing.on_mismatch(now, boundary, &side.new_hops);
-                    // Beside verified blocks, the other chain may yet bear the tokens out.
-                    let is_alone = self.quorum == 1 && side.is_on_trial && !self.standing.rests_on.is_empty();
-                    if is_alone && !self.standing.is_in_question() {
-                        let (blocks, raised_by) =
-                            (Span::new(0, last), side.new_hops.iter().map(|hop| hop.0).collect());
-                        self.standing
-                            .raise(now, Objection { blocks, against: None, rivals: Vec::new(), raised_by });
-                    }
+impl Ordinary {
+    /// Notes a chain that has come to contradict the delivered tokens.
+    pub fn hear_objections(&mut self, now: Time, pipeline: &Pipeline) {
+        let Some(dispute) = pipeline.dispute else { return };
+        self.note_hops(pipeline);
+        let (all, hops, standing) = (pipeline.blocks(), &self.new_hops, &mut self.standing);
+        match dispute {
+            _ if hops.iter().any(|hop| self.liars.contains_key(&hop.0)) => {}
+            // The model gave numbers there before.
+            Dispute::ReplayedNan(_) => hops.iter().for_each(|hop| standing.overrule(hop.0)),
+            // A new chain has no earlier rows but the last, so elsewhere its peers differ only from each other.
+            Dispute::Mismatch(boundary) if self.is_on_trial && boundary < all.end => {
+                let parties = hops.iter().copied().filter(|hop| hop.1.start <= boundary);
+                standing.on_discord(&Vec::from_iter(parties));
+            }
+            Dispute::Mismatch(boundary) => {
+                standing.on_mismatch(now, boundary, hops);
+                if self.is_on_trial && !standing.rests_on.is_empty() && !standing.is_in_question() {
+                    let (rivals, raised_by) = (Vec::new(), hops.iter().map(|hop| hop.0).collect());
+                    standing.raise(now, Objection { blocks: all, against: None, rivals, raised_by });
                 }
             }
         }
     }
 
     /// Lets the tokens stand once a chain has reproduced them without the hops in question. Ends a session that finds no new chain to try.
-    pub(super) fn weigh_objections(
-        &mut self,
-        now: Time,
-        shared: &Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
+    pub(super) fn weigh_objections(&mut self, scene: &Scene<'_>) -> Result<(), GenerateError> {
         let Some(verdict) = self.standing.verdict() else { return Ok(()) };
-        let standing = &mut self.standing;
-        let suspects =
-            Vec::from_iter(self.doubts.suspects().iter().filter(|&&peer| !standing.questions(peer)));
-        for side in self.sides.iter().filter(|side| side.pipeline.dispute.is_none()) {
-            let route = side.pipeline.route();
-            if route.is_empty() || route.iter().any(|hop| standing.questions_in(hop.peer, hop.span)) {
-                continue;
-            }
-            if side.vote(progress).is_some() {
+        let (standing, pipeline, route) = (&mut self.standing, &*scene.pipeline, scene.pipeline.route());
+        let is_fresh =
+            !route.is_empty() && !route.iter().any(|hop| standing.questions_in(hop.peer, hop.span));
+        if is_fresh && pipeline.dispute.is_none() {
+            if next_rows(pipeline, scene.progress).is_some() {
                 standing.objections.clear();
                 return Ok(());
             }
             // The same peers are tried again too, but nothing waits for that.
+            let suspects =
+                Vec::from_iter(self.doubts.suspects().iter().filter(|&&peer| !standing.questions(peer)));
             let is_new =
                 suspects.is_empty() || suspects.iter().any(|&&peer| route.iter().all(|hop| hop.peer != peer));
-            if is_new && side.pipeline.gaps(shared).is_empty() {
-                standing.hoped_at = now;
+            if is_new && pipeline.gaps(scene.shared).is_empty() {
+                standing.hoped_at = scene.now;
             }
         }
-        if now - self.standing.hoped_at >= SEARCH_FOR_A_JUDGE { Err(verdict) } else { Ok(()) }
+        if scene.now - standing.hoped_at >= SEARCH_FOR_A_JUDGE { Err(verdict) } else { Ok(()) }
     }
 
     /// Why the token that is being picked must not end the answer, if so. A session reads convictions only between tokens.
     pub fn objection(&self, shared: &Shared) -> Option<GenerateError> {
-        if let Some(audit) = &self.audit {
-            return audit.objection(shared, self.lead());
-        }
         let is_convicted = self.standing.rests_on.iter().any(|hop| shared.reputation.is_convicted(hop.0));
         is_convicted.then_some(GenerateError::Disproved).or_else(|| self.standing.verdict())
     }
 
-    /// Whether a peer must not serve this session unchecked. While a recruit lasts, its test may yet clear the peer.
-    pub(super) fn is_discredited(&self, peer: NodeId) -> bool {
-        self.liars.contains_key(&peer) || self.standing.questions(peer) && self.recruit().is_none()
-    }
-
     /// The next session must not settle in this one's place on a peer whose tokens stand contradicted, nor on one that spoke against it.
-    pub(super) fn report_objections(&self, now: Time, shared: &mut Shared) {
+    pub fn report_objections(&self, now: Time, shared: &mut Shared) {
         for Objection { against, rivals, .. } in
             self.standing.objections.iter().filter(|it| !it.rivals.is_empty())
         {

@@ -21,8 +21,6 @@ pub(super) struct Doubts {
     peers: FxHashMap<NodeId, Doubt>,
     /// The peers that have been in every dispute since the last token. None if there has been none.
     in_every_dispute: Option<Vec<NodeId>>,
-    /// How many disputes there have been since the last token.
-    pub unsettled: usize,
 }
 
 #[derive(Default)]
@@ -36,7 +34,6 @@ impl Doubts {
     /// Notes that a liar is among these `peers`, and bars them.
     pub fn on_dispute(&mut self, now: Time, peers: Vec<NodeId>) {
         self.bar(now, &peers);
-        self.unsettled += 1;
         self.peers.iter_mut().filter(|(peer, _)| peers.contains(peer)).for_each(|(_, it)| it.disputes += 1);
         match &mut self.in_every_dispute {
             Some(common) => common.retain(|peer| peers.contains(peer)),
@@ -44,25 +41,19 @@ impl Doubts {
         }
     }
 
-    /// Notes that the chains of these `peers` differ. They stay in use, as a third chain may yet decide.
+    /// Notes that one of these `peers` may have made a NaN, which contradicts nobody.
     pub fn on_disagreement(&mut self, peers: &[NodeId]) {
         self.make_room(peers.len());
         peers.iter().for_each(|&peer| self.peers.entry(peer).or_default().disputes += 1);
     }
 
-    /// The disputes so far may each have had a liar of their own, and so prove nothing of the tokens.
-    pub fn allow_for_several_liars(&mut self) {
+    pub fn on_token(&mut self) {
         self.in_every_dispute = None;
     }
 
-    pub fn on_token(&mut self) {
-        (self.in_every_dispute, self.unsettled) = (None, 0);
-    }
-
-    /// Whether the disputes since the last token are more than any one peer could have brought about, other than one that `was_unchecked`.
-    /// If that one is the liar, the delivered tokens are worth no more.
-    pub fn are_beyond_one_liar_but(&self, was_unchecked: impl Fn(NodeId) -> bool) -> bool {
-        self.in_every_dispute.as_ref().is_some_and(|peers| peers.iter().copied().all(was_unchecked))
+    /// Whether the disputes since the last token are more than any one peer could have brought about.
+    pub fn are_beyond_one_liar(&self) -> bool {
+        self.in_every_dispute.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// The peers that could each have brought them all about.
@@ -157,9 +148,9 @@ mod tests {
 
     #[test]
     fn disputes_that_share_a_peer_may_all_be_its_doing() {
-        assert!(!after(&[]).are_beyond_one_liar_but(|_| false));
-        assert!(!after(&[&[1, 2], &[2, 3]]).are_beyond_one_liar_but(|_| false));
-        assert!(after(&[&[1, 2], &[2, 3], &[1, 3]]).are_beyond_one_liar_but(|_| false));
+        assert!(!after(&[]).are_beyond_one_liar());
+        assert!(!after(&[&[1, 2], &[2, 3]]).are_beyond_one_liar());
+        assert!(after(&[&[1, 2], &[2, 3], &[1, 3]]).are_beyond_one_liar());
     }
 
     #[test]
