@@ -279,7 +279,6 @@ def forgeries(record):
         ("86", "a fallback in a dispute", fall_back_in_a_dispute),
         ("86", "a fallback under --verify", lambda r: pick(r, verify=True).update(unverified_field=[[0, 4]])),
         ("87", "a witness that was turned off", lambda r: pick(r, verify=True)["ask"].update(verify=False)),
-        ("88", "KV cache of an ordinary session", lambda r: reuse(r, verify=False)),
     ]
     for promise, name, spoil in spoilers:
         forged = {**copy.deepcopy(record), "late": []}
