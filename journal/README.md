@@ -14,7 +14,7 @@ Read these first, in this order.
 5. **[Admit only what could be repaired](room-for-repairs.md).** A swarm refuses newcomers while it could not make up for the loss of a block's largest holder.
 6. **[Waiting must not make more work](storms.md).** Late clients asked more questions, and so became later. All their questions now draw on one budget.
 7. **[The DHT is enough, and gossip makes it fresher](dht-only.md).** There is no coordinator, and a swarm keeps its promises with gossip off.
-8. **[Two chains confirm each token](liars.md).** No one peer can change a verified answer, at twice the work.
+8. **[A witness confirms each hop](receipts.md).** No one peer can change a verified answer, at twice the work.
 9. **[A follow-up starts from its own client's KV cache](prefix-reuse.md).** No cache is looked up by its content, so nobody can poison or detect another's.
 10. **[The real protocol runs in virtual time](simulator.md).** Designs are chosen by simulating 700 peers, and a failure replays from its seed.
 
@@ -93,6 +93,7 @@ Read these first, in this order.
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
+| [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |

@@ -3,7 +3,7 @@
 **The problem.** Two pipelines make each token wait for the slower of two chains, and gain nothing from drafts. With one pipeline and a witness for each hop, nobody sends the client a second row to compare.
 Something else must show that a token is right, and say who lied when it is not. A first form of that broke 51 promises in `liars.toml`, where two pipelines break none.
 
-All of this is behind `--strategy witnesses=true`.
+It was built behind `--strategy witnesses=true`, which the commands below name. [That switch is gone](one-pipeline.md), and so are the two pipelines.
 
 ## The rule
 

@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 66
+## Open: 63
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -35,7 +35,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
 - [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
@@ -65,13 +64,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
-- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 635
+## Fixed: 642
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -381,6 +378,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K105. Peers in shards of 50 never stopped moving](k105-small-shards-never-settle.md)
 - [A removed key worked for as long as its file kept changing](keys-a-removed-key-outlasts-a-busy-file.md)
 - [A keys file that was empty for a moment reset all usage](keys-a-slow-save-resets-usage.md)
@@ -648,6 +646,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
+- [A dispute whose receipts had been struck out stalled an answer for good](verifying-a-dispute-outlives-its-receipts.md)
 - [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
 - [A holder whose link comes and goes still counted as away](verifying-a-flapping-holder-still-counts-as-away.md)
@@ -656,6 +655,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
 - [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
 - [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
+- [A quick answer never took back the witness that it had lost](verifying-a-quick-answer-never-regains-its-witness.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
 - [A sole holder that repeats its lies in one replay keeps a dispute open for good](verifying-a-repeated-lie-keeps-a-dispute-open.md)
 - [Restarting one of two holders stalls a long answer until it fails](verifying-a-restart-stalls-a-long-answer.md)
@@ -665,9 +665,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [A successor that contradicted an answer and left was forgotten](verifying-a-successor-s-receipts-come-too-late.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
+- [A witness that reached only its client changed sources for ever](verifying-a-witness-changes-sources-and-gets-no-bridge.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
 - [An answer learned late of the holder that could succeed its sole one](verifying-an-heir-is-found-late.md)
+- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [With several small holders, verified answers starved after a large one's loss](verifying-both-chains-on-small-holders.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
@@ -675,6 +678,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
+- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)

@@ -8,7 +8,7 @@
 compares the first new one with its hash chain, so the fault showed only then. The laptop passed the known-answer test, being honest again, and so the whole side began anew (`Verifier::retry`). Its new chain had
 a rig that was ten times slower than usual, and lost another on the way.
 
-**Tried.** Nothing yet. A standby could tell its client the running hash of its outputs, to be compared with the hop's own at that position. That would find it before it is needed, and takes a change to the wire.
+**Tried.** [Witnesses](../one-pipeline.md) do not cure it, since a spare sends receipts only once it is called on. A standby could tell its client the running hash of its outputs, to be compared with the hop's own at that position. That would find it before it is needed, and takes a change to the wire.
 Replacing only the hops that joined since the last agreed token would shorten the second replay, but the first alone leaves it under 4 s.
 
 **Test.** `a_standby_that_once_computed_wrongly_costs_no_second_replay` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. Its world waits 13 s, and 6 s without the lie.
