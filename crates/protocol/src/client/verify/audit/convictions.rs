@@ -1,5 +1,7 @@
 //! How an audit follows its client's [convictions](crate::client::verify::reputation), whichever session's test has brought them about.
 
+use rustc_hash::FxHashSet;
+
 use super::{Audit, Scene};
 use crate::client::shared::Shared;
 use crate::{NodeId, SessionEvent};
@@ -61,7 +63,13 @@ impl Audit {
         self.events.push(SessionEvent::Liar(liar));
         self.repaired_at = Some(scene.now);
         self.note_parties(scene, &[liar]);
-        for peer in self.decide_against(scene, &[liar]) {
+        let accused =
+            if self.accused.remove(&liar) { std::mem::take(&mut self.accused) } else { FxHashSet::default() };
+        for &peer in &accused {
+            self.discredited.remove(&peer);
+            self.strikes.forgive(peer);
+        }
+        for peer in self.decide_against(scene, &[liar]).into_iter().chain(accused) {
             self.distrusted.remove(&peer);
             self.disputants.clear(&[peer]);
             scene.shared.reputation.disputants.clear(&[peer]);

@@ -68,19 +68,11 @@ impl Audit {
         };
         match verdict {
             Verdict::Outvoted { blocks, ref peers } if let Some((peer, span)) = unchecked(blocks, peers) => {
+                // One that is silent must pass the test before it serves again, whatever it has answered before.
                 let known = self.test.known();
-                let are_known = span.blocks().all(|block| known.contains_key(&block));
-                let (is_silent, is_marked) =
-                    (scene.shared.detector.is_suspect(peer), self.test.has_marked(peer, span));
-                // Unless the test convicts it first, the holders that have outvoted it would be left as parties to a dispute.
-                let patience = test_patience(scene.shared, scene.pipeline);
-                if !(are_known && is_silent || is_marked)
-                    && self.question.as_ref().is_some_and(|it| scene.now - it.hoped_at < patience)
+                if scene.shared.detector.is_suspect(peer)
+                    && span.blocks().all(|block| known.contains_key(&block))
                 {
-                    return Ok(Ruling::Wait);
-                }
-                // One that is silent must pass the test before it serves again.
-                if are_known && is_silent && !is_marked {
                     self.convict(scene, peer);
                 }
                 Err(GenerateError::Disproved)
@@ -259,7 +251,12 @@ impl Audit {
         tracing::debug!(session = scene.progress.id.0, %blocks, ?peers, "outvoted");
         self.note_parties(scene, peers);
         self.decide_against(scene, peers);
-        self.discredited.extend(peers);
+        for &peer in peers {
+            match (self.discredited.insert(peer), peers.len()) {
+                (_, 1) => _ = self.accused.remove(&peer),
+                (is_new, _) => self.accused.extend(is_new.then_some(peer)),
+            }
+        }
         self.done_without.extend(peers);
         self.test.repeat_if_over(scene.now);
         self.test_at = scene.now;

@@ -53,6 +53,8 @@ pub(super) struct Audit {
     liars: FxHashMap<NodeId, bool>,
     /// Those that have been outvoted in it, or convicted and let off since. They serve only beside a witness.
     discredited: FxHashSet<NodeId>,
+    /// Those of them that have only been outvoted together with others, since one peer on their way has lied.
+    accused: FxHashSet<NodeId>,
     /// Peers that have lied to it, or been in one of its disputes that no test has put down to another.
     distrusted: FxHashSet<NodeId>,
     /// Those of its own disputes. Another session's token settles none of them.
@@ -90,6 +92,7 @@ impl Audit {
             strikes: Strikes::default(),
             liars: FxHashMap::default(),
             discredited: FxHashSet::default(),
+            accused: FxHashSet::default(),
             distrusted: FxHashSet::default(),
             disputants: Disputants::default(),
             lacking_since: None,
