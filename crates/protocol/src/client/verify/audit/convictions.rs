@@ -14,10 +14,13 @@ impl Audit {
         let mut caught = std::mem::take(&mut self.test.failed);
         caught.sort_unstable();
         caught.dedup();
-        for &liar in &caught {
+        // The test is also set to holders that have no part in the session. One that is known to lie is no news then.
+        caught.retain(|&liar| {
             tracing::debug!(session = scene.progress.id.0, ?liar, "a peer failed the known-answer test");
+            let is_news = !scene.shared.reputation.is_convicted(liar);
             self.convict(scene, liar);
-        }
+            is_news
+        });
         let reputation = &scene.shared.reputation;
         let let_off = Vec::from_iter(self.liars.extract_if(|&peer, _| !reputation.is_convicted(peer)));
         let is_news = |peer: &NodeId| {
