@@ -63,7 +63,7 @@ impl SoleHolders {
     }
 
     /// The positions that a `peer` has room for. A sole holder that shares its other `blocks` needs a replica for each stretch of either
-    /// kind, and then memory for their rows runs out before its KV cache does.
+    /// kind, and memory for their rows may run out before its KV cache does.
     pub fn room_on(&self, peer: &Advert, blocks: Span) -> u32 {
         let own = self.iter().filter(|it| it.0 == peer.contact.id).count();
         if own == 0 {
@@ -71,11 +71,26 @@ impl SoleHolders {
         }
         let replicas = own + self.verified(peer.span.intersect(blocks)).len();
         // With more it is likely to share some stretches with two others, and so not to be needed there.
-        peer.cache_positions.min(longest_for_rows(peer, replicas.min(3)))
+        longest_for_rows(peer, replicas.min(4))
     }
 
     /// Those of `blocks` that are verified.
     pub fn verified(&self, blocks: Span) -> Vec<Span> {
         holes(blocks, self.iter().map(|(_, span)| span))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::testing::{holder, id};
+
+    #[test]
+    fn a_sole_holder_has_less_room_only_if_it_needs_over_two_replicas() {
+        let (all, peer) = (Span::new(0, 8), Advert { cache_positions: 600, ..holder(1, Span::new(0, 8)) });
+        let rooms = [0..0, 0..8, 0..3, 3..5].map(|alone| {
+            SoleHolders::new(all, |block| alone.contains(&block).then_some(id(1))).room_on(&peer, all)
+        });
+        assert_eq!(rooms, [600, 600, 600, 400]);
     }
 }

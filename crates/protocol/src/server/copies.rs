@@ -98,6 +98,7 @@ impl Server {
             }
             _ => match self.table.give_up_longest_tap() {
                 Some(id) => return self.send_status(now, id),
+                None if self.table.free_computed_inputs() => return,
                 None => victim,
             },
         };

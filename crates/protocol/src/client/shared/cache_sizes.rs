@@ -12,9 +12,10 @@ pub(in crate::client) struct Ceiling {
     pub blocks: Span,
 }
 
-/// How long a session can be for an idle peer to keep the rows of so many of its `replicas`. Each has its outputs, and a replay its inputs too.
+/// How long a session can be for an idle peer to keep the rows of so many of its `replicas`. Each has its outputs, or the inputs for them.
 pub(in crate::client) fn longest_for_rows(peer: &Advert, replicas: usize) -> u32 {
-    (SAVED_ROWS_PER_POSITION * u64::from(peer.cache_positions) / (replicas as u64 + 1)) as u32
+    (SAVED_ROWS_PER_POSITION * u64::from(peer.cache_positions) / replicas as u64)
+        .min(peer.cache_positions.into()) as u32
 }
 
 impl Shared {
