@@ -49,7 +49,7 @@ Three of these were listed as tests that "say what only two pipelines do". That 
 | a verified follow-up starts only from a verified turn | it starts from any | the running hashes in its first receipts cover the prefix |
 | five tokens may come after a peer's death | 64 | 32 by which the ring leads, and 32 that wait at the gate |
 | `unverified` comes just before the tokens that it concerns | up to 31 sooner | it follows the tokens that are picked, so a small witness is also given up that much sooner |
-| a request fits half of a sole holder | all of it | it is computed once |
+| a request fits half of a sole holder | all of it, unless it needs over two replicas there | it is computed once |
 | a sole holder with no room for both chains shares them with a newcomer | it keeps the one that it has | |
 
 The audit's list has the first three as promises 114 and 115.
