@@ -65,6 +65,8 @@ pub enum Event {
     Missing(Gap),
     /// Every block has a holder.
     Complete,
+    /// Most peers have a feature that this build lacks.
+    Outdated,
     /// That of `chat`'s next answer.
     Seed {
         seed: u64,

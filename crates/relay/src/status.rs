@@ -1,7 +1,7 @@
 //! `relay status`: the peers of a swarm, and the holders and free KV cache of each block.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
@@ -63,8 +63,15 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut status = Status { partial: is_partial, ..Status::of(client.model(), adverts) };
     for peer in &mut status.peers {
         peer.about = answers.remove(&peer.contact.id).and_then(Result::ok);
+        let release = peer.about.as_ref().map_or("unknown", |about| &about.release);
+        *status.releases.entry(release.to_owned()).or_default() += 1;
     }
     output.text(format_args!("{}\n{}", status.block_table(), status.peer_table(&in_table)))?;
+    let releases =
+        status.releases.iter().map(|(release, &peers)| format!("{release} on {}", count(peers, "peer")));
+    if !status.releases.is_empty() {
+        output.text(format_args!("releases: {}\n", Vec::from_iter(releases).join(", ")))?;
+    }
     if is_partial {
         output.warn("a part of the swarm did not answer, so it has more peers than these; try again");
     }
@@ -102,6 +109,8 @@ pub struct Status {
     partial: bool,
     blocks: Vec<Block>,
     peers: Vec<Peer>,
+    /// How many of `peers` run each.
+    releases: BTreeMap<String, usize>,
 }
 
 #[derive(Serialize)]
@@ -159,6 +168,7 @@ impl Status {
             partial: false,
             blocks: blocks.collect(),
             peers: peers.collect(),
+            releases: BTreeMap::new(),
         }
     }
 

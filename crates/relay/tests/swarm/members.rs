@@ -179,7 +179,7 @@ fn a_member_who_is_a_hop_is_shut_out_under_load_with_the_founder_s_peer_off_and_
     let mut hers = start(&machines[3], &eve, 5);
     sessions.iter_mut().chain([&mut hers]).for_each(|session| drop(session.take_tokens(5)));
     let mut her_peer = serve(&machines[3], &format!("{eve} --blocks 0..1 --step-ms 500"));
-    let back = serve(&machines[1], &format!("{carol} --blocks 4..8 --step-ms 5"));
+    let back = serve(&machines[1], &format!("{carol} --blocks 4..8 --step-ms 1"));
     until_listed(&dave, 4);
     drop(founder);
     ada.remove("eve");
