@@ -58,6 +58,12 @@ otherwise a lone peer would stop serving half a minute after the founder left.
 The founder needs nobody's word while her list is whole, or no swarm could begin. If it is lost or damaged she is like any other peer, until two members have filled it in.
 A client asks too, but then goes on with whoever has answered. Otherwise one volunteer and one user would need the founder.
 
+## Use and credit
+
+A peer adds each batch's positions, and each piece of weights, to the member whom the handshake showed for that client. The asker learns whose the peer is from its own handshake, so a peer's `--name` earns nobody credit.
+Clients could count too, but only peers know of replays and standbys, and a client gains by counting less. Gossiping the counts would show the work of peers that are off, at 700 entries for each peer and day;
+asking costs nothing while nobody looks. A day has its own file, so a save writes only today's. No count decides anything, so a peer's word is taken.
+
 ## What it cannot do
 
 - Nodes that reach nobody who knows go on serving Eve: one side of a cut, or a peer that comes back and finds only Eve and a second member who is removed too, or was away too.

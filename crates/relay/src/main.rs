@@ -34,6 +34,7 @@ mod transcript;
 #[cfg(unix)]
 mod type_ahead;
 mod up;
+mod users;
 mod verify_flags;
 mod watch;
 

@@ -9,7 +9,7 @@ use relay_disk::Readers;
 use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey};
 
 use crate::failure::BadInput;
-use crate::output::{Event, Output, count, table};
+use crate::output::{Event, Output, count, date, table};
 use crate::swarm::member_list::{MemberFiles, MemberList};
 use crate::swarm::{Invitation, Memory, founder};
 
@@ -110,6 +110,9 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                 passes.push((name, pass));
             }
             let mut peers = members.greet_all(&others).await;
+            // A friend elsewhere would look for such a peer on their own machine.
+            let is_local = way_in.is_on_loopback();
+            peers.retain(|peer| is_local || !peer.ip().is_loopback());
             peers.truncate(MOST_OTHER_PEERS);
             save(&mut list)?;
             for (name, pass) in passes {
@@ -158,7 +161,7 @@ fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     let day = |ms: Option<u64>| {
         // A damaged file may have any number, and the calendar ends in the year 9999.
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms.filter(|&ms| ms < 1 << 47)?);
-        Some(humantime::format_rfc3339(time).to_string()[..10].to_owned())
+        Some(date(time))
     };
     let mut lines = vec![["member", "invited", "removed"].map(String::from)];
     for name in names {

@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use clap::builder::BoolishValueParser;
 use console::{Alignment, measure_text_width, pad_str};
@@ -279,6 +280,11 @@ pub fn table<const COLUMNS: usize>(lines: &[[String; COLUMNS]], texts: usize) ->
         }
         Ok(())
     })
+}
+
+/// Its day in UTC, as in 2027-01-31.
+pub fn date(time: SystemTime) -> String {
+    humantime::format_rfc3339(time).to_string()[..10].to_owned()
 }
 
 /// A span as JSON writes it.

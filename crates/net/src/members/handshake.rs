@@ -83,10 +83,10 @@ impl Visit {
         dialed: bool,
     ) -> io::Result<Revocable<S>> {
         let refusal = |why| io::Error::new(io::ErrorKind::ConnectionRefused, why);
+        let node = node_id(peer).ok_or_else(|| refusal("its key is of another kind"))?;
         let is_true = |card: &Card| {
             card.certificate.is_of(card.key, self.members.pass.founder)
-                && node_id(peer)
-                    .is_some_and(|node| Statement::RunsNode(node).is_signed(card.key, &card.runs_node))
+                && Statement::RunsNode(node).is_signed(card.key, &card.runs_node)
         };
         let card = postcard::from_bytes(card).ok().filter(is_true);
         let Card { certificate, digest, is_current, .. } =
@@ -113,10 +113,10 @@ impl Visit {
             state.wake();
         }
         if state.connections.len() == state.connections.capacity() {
-            state.connections.retain(|(_, cutter)| !cutter.is_canceled());
+            state.connections.retain(|(.., cutter)| !cutter.is_canceled());
         }
         let (cutter, cut) = oneshot::channel();
-        state.connections.push((certificate, cutter));
+        state.connections.push((node, certificate, cutter));
         Ok(Revocable { socket, cut: Some(cut), listener })
     }
 

@@ -4,7 +4,9 @@
 //! removals. A peer that has been away computes and gives nothing until it has caught up with those ([`catch_up`]).
 
 mod catch_up;
+pub(crate) mod credit;
 pub(crate) mod handshake;
+pub(crate) mod meter;
 mod papers;
 #[cfg(test)]
 mod tests;
@@ -20,6 +22,7 @@ use std::{fmt, io};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::channel::oneshot;
+use relay_protocol::NodeId;
 
 use self::catch_up::Freshness;
 use self::papers::Certificate;
@@ -47,7 +50,7 @@ struct State {
     /// The names whose removals have been learned, in that order.
     learned: Vec<(Instant, MemberName)>,
     /// To drop a sender is to cut its connection.
-    connections: Vec<(Certificate, oneshot::Sender<Infallible>)>,
+    connections: Vec<(NodeId, Certificate, oneshot::Sender<Infallible>)>,
     freshness: Freshness,
     /// Woken by any change.
     watchers: Vec<Waker>,
@@ -115,7 +118,7 @@ impl Members {
         }
         let mut state = self.lock();
         if !is_known(&state) {
-            state.connections.retain(|(it, _)| it.name != removal.name || !removal.voids(it.invited_ms));
+            state.connections.retain(|(_, it, _)| it.name != removal.name || !removal.voids(it.invited_ms));
             state.learned.push((Instant::now(), removal.name.clone()));
             state.removals.insert(removal.name.clone(), removal);
             state.digest = None;
@@ -144,6 +147,11 @@ impl Members {
         recent.map(|(_, name)| state.removals[name].clone()).collect()
     }
 
+    /// Of the member whose `node` is connected, or just was.
+    pub(crate) fn name_of(&self, node: NodeId) -> Option<MemberName> {
+        self.lock().connections.iter().rfind(|(it, ..)| *it == node).map(|(_, it, _)| it.name.clone())
+    }
+
     /// The same for all members. It only keeps strangers from a handshake, and lets nobody in.
     pub(crate) fn shared_key(&self) -> [u8; 32] {
         sha256(&[b"relay-chain members' key", &self.pass.founder.0[..]].concat())
@@ -164,8 +172,11 @@ impl Members {
     async fn until(&self, holds: impl Fn(&State) -> bool) {
         poll_fn(|cx| {
             let mut state = self.lock();
+            if holds(&state) {
+                return Poll::Ready(());
+            }
             state.watch(cx);
-            if holds(&state) { Poll::Ready(()) } else { Poll::Pending }
+            Poll::Pending
         })
         .await;
     }

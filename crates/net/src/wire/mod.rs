@@ -214,6 +214,10 @@ impl Wire {
         }
     }
 
+    pub fn node_of(&self, connection: ConnectionId) -> Option<NodeId> {
+        Some(self.channels.get(&connection)?.node)
+    }
+
     /// Forgets a connection that was made for another protocol, and says where it came from.
     pub fn disown(&mut self, connection: ConnectionId) -> Option<SourceIp> {
         let Entry::Occupied(channel) = self.channels.entry(connection) else { return None };

@@ -4,6 +4,7 @@ pub mod budget;
 mod cgroup;
 mod contribution;
 mod data;
+mod daybook;
 mod door;
 mod home;
 mod host_name;
@@ -29,6 +30,7 @@ use relay_protocol::{Cost, Holding, PeerEvent, Span};
 use self::budget::Budget;
 pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
 use self::contribution::Contribution;
+use self::daybook::Daybook;
 use self::door::{Door, Wishes};
 use self::home::Home;
 use self::last_span::LastSpan;
@@ -49,6 +51,8 @@ use crate::watch::Watch;
 
 /// How often the peer is asked what it has done and whom it knows.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// A crash loses at most so much of what the peer has counted for each member. A day's file is too large to write each second.
+const LONGEST_UNSAVED: Duration = Duration::from_secs(60);
 /// An invitation names a port, so a founder must come back on the same one.
 const INVITING_PORT: u16 = 4001;
 
@@ -168,6 +172,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Err(error) => return Err(error),
         }
     }
+    let daybook = data.as_ref().and_then(|data| Daybook::open(data.dir(), &options.node, output));
+    if let Some(daybook) = &daybook {
+        options.meter = daybook.meter.clone();
+        tokio::spawn(daybook.clone().save_every(args.report_every.clamp(REVIEW_EVERY, LONGEST_UNSAVED)));
+    }
     let last_span =
         options.node.model.checkpoint().and(data.as_ref()).map(|data| LastSpan::in_folder(data.dir()));
     options.last_span = last_span.as_ref().and_then(LastSpan::load);
@@ -281,6 +290,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         Err(error) = tell_waits(members, output) => Err(error.into()),
         () = door.keep_open(mover, output) => Ok(()),
     };
+    futures::future::join_all(daybook.map(Daybook::save)).await;
     door.close().await;
     result
 }

@@ -90,6 +90,10 @@ impl Invitation {
         }
     }
 
+    pub fn is_on_loopback(&self) -> bool {
+        self.sockets.iter().all(|socket| socket.ip().is_loopback())
+    }
+
     pub fn model_id(&self) -> u64 {
         u64::from_le_bytes(self.model)
     }

@@ -31,7 +31,7 @@ pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
 use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
-pub use self::pin::Label;
+pub use self::pin::{Label, key_hash};
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};

@@ -1,11 +1,13 @@
 //! A founder invites people by name, and shuts one out while all others go on.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use nix::sys::signal::Signal;
 use relay_model::{Model, ModelSpec, Sampling};
 use relay_net::{Client, NodeOptions, Pass, Peer, PeerOptions, SwarmKey, fetch_model, peer_name};
 use relay_protocol::{Holding, PeerEvent, Request, SessionEvent, Span};
@@ -300,6 +302,20 @@ fn a_founder_who_has_lost_her_list_lets_nobody_back_in_and_can_still_remove() {
 }
 
 #[test]
+fn a_founder_who_has_long_been_alone_gives_weights_to_the_first_who_asks() {
+    let ada = Ada::with("--model tiny.gguf --span 2");
+    let model = Gguf::tiny(2).write(&ada.machine.path(""), "tiny.gguf").display().to_string().leak();
+    let founder = ada.found();
+    let [bob, carol] = ada.add(["bob", "carol"]);
+    let machine = Machine::new();
+    let frozen = serve(&machine, &format!("{bob} --blocks 0..1"));
+    frozen.process.signal(Signal::SIGSTOP);
+    // She has then heard from nobody for over 30 s, and must wait for Bob's peer when she asks again.
+    std::thread::sleep(Duration::from_secs(34));
+    assert!(Eve::with(&carol, model).gets_weights(&founder));
+}
+
+#[test]
 fn a_swarm_with_one_key_gets_members_as_its_errors_say_and_the_old_invitation_ends() {
     let ada = Ada::with("--model seeded:2");
     let (_, old) = ada.machine.invite(&ada.flags);
@@ -324,4 +340,60 @@ fn a_swarm_with_one_key_gets_members_as_its_errors_say_and_the_old_invitation_en
         ada.machine.run(&format!("members {args} --data own")).expect_error(2, &[words]);
     }
     assert_eq!(ada.list(), [("bob".into(), false)]);
+}
+
+#[test]
+fn peers_count_what_they_do_for_each_member_and_keep_it_over_a_restart() {
+    let ada = Ada::with("--model tiny.gguf --span 0");
+    let model = Gguf::tiny(3).write(&ada.machine.path(""), "tiny.gguf").display().to_string().leak();
+    let _founder = ada.found();
+    let ([bob, carol, dave], machines) =
+        (ada.add(["bob", "carol", "dave"]), [(); 3].map(|()| Machine::new()));
+    // A peer's name is its own word, and earns nobody credit.
+    let his = format!("{bob} --blocks 0..2 --data data --name carol");
+    let (mut front, _back) =
+        (serve(&machines[0], &his), serve(&machines[1], &format!("{carol} --blocks 2..3")));
+    until_listed(&dave, 2);
+    // Three positions of the prompt, and all tokens but the last, pass each block.
+    machines[2].generate(&format!("{dave} --draft none"), model, 5).finish();
+    machines[1].generate(&format!("{carol} --draft none"), model, 2).finish();
+
+    // By name: blocks computed and used, bytes shared and fetched. The days are added up, since midnight may pass.
+    let users = |peers: u64| {
+        let start = Instant::now();
+        loop {
+            let said = machines[2].run(&format!("status --users {dave}")).expect_exit(0)[0].json.clone();
+            let mut sums = BTreeMap::<String, [u64; 4]>::new();
+            for line in said["users"].as_array().unwrap() {
+                let sum = sums.entry(line["member"].as_str().unwrap().into()).or_default();
+                for (at, unit) in ["block_positions", "given_bytes"].into_iter().enumerate() {
+                    sum[2 * at] += line["given"][unit].as_u64().unwrap();
+                    sum[2 * at + 1] += line["used"][unit].as_u64().unwrap();
+                }
+            }
+            if said["answered"] == peers {
+                return sums;
+            }
+            assert!(start.elapsed() < PATIENCE, "{said}");
+        }
+    };
+    let before = users(3);
+    let blocks = ["bob", "carol", "dave"].map(|name| [before[name][0], before[name][1]]);
+    assert_eq!(blocks, [[2 * (7 + 4), 0], [7 + 4, 3 * 4], [0, 3 * 7]]);
+    assert!(before["founder"][2] > 0 && before["bob"][3] > 0 && before["dave"][3] > 0);
+
+    front.process.signal(Signal::SIGTERM);
+    front.process.expect_exit(0);
+    let mut front = serve(&machines[0], &his);
+    assert_eq!(users(3)["bob"][..3], before["bob"][..3]);
+
+    front.process.kill();
+    let files = fs::read_dir(machines[0].path("data")).unwrap().map(|file| file.unwrap().path());
+    let folder = files.filter(|file| file.to_string_lossy().contains("/use-")).last().unwrap();
+    for day in fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()) {
+        fs::write(&day, fs::read_to_string(&day).unwrap().replace("positions\":", "positions\":9")).unwrap();
+    }
+    let front = serve(&machines[0], &his);
+    assert!(front.process.stderr().contains("is damaged") && users(3)["bob"][0] == 0);
+    Machine::new().run(&format!("status --users --join {}", front.address)).expect_error(2, &["--members"]);
 }
