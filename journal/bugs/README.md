@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 66
+## Open: 67
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -48,6 +48,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer on a thin uplink looks dead while it learns that](net-a-thin-peer-looks-dead-while-it-learns.md)
 - [On slow connections, a late answer can pass for a repair or a hole](notices-a-late-answer-passes-for-a-fault.md)
 - [A late client in a cut can tell of a hole that is not there, or of one too late](notices-a-late-client-misjudges-a-cut.md)
+- [Holders that lack a session's feature are called full](notices-old-holders-are-called-full.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
