@@ -64,6 +64,19 @@ A peer adds each batch's positions, and each piece of weights, to the member who
 Clients could count too, but only peers know of replays and standbys, and a client gains by counting less. Gossiping the counts would show the work of peers that are off, at 700 entries for each peer and day;
 asking costs nothing while nobody looks. A day has its own file, so a save writes only today's. No count decides anything, so a peer's word is taken.
 
+## Measured
+
+One run of real processes on loopback, on three cores of a crowded machine: 50 members' peers of `hashed:20` at 5 ms a block, and 8 other members' sessions of 2,500 tokens. The founder's peer was killed first.
+
+| step | took | longest pause of any session |
+| --- | --- | --- |
+| removing the member of one session's middle hop | 0.65 s for the command, and 1.3 s until all 59 machines had it on disk | 0.48 s |
+| stopping each other peer in turn, and starting a later build in its place | 218 s | 0.64 s |
+
+The founder remembered all 50, so this shows little of how a removal spreads from peer to peer. A member's invitation had 261 letters.
+
+At first a peer refused weights while it was not current. A founder who had been alone for 30 s then refused her first guest, whose own greeting had set her asking. The asker now waits for the round.
+
 ## What it cannot do
 
 - Nodes that reach nobody who knows go on serving Eve: one side of a cut, or a peer that comes back and finds only Eve and a second member who is removed too, or was away too.

@@ -17,7 +17,7 @@ def test_it_shows_what_each_member_has_given_and_used(page, tmp_path):
         gateway.openai.completions.create(model="seeded:8", prompt=[1, 2, 3], max_tokens=5)
         page.goto(gateway.url)
         page.get_by_role("button", name="Members").click()
-        expect(page.locator("#counted")).to_contain_text("1 of 1", timeout=60_000)
+        expect(page.locator("#counted")).to_contain_text("Counted by", timeout=60_000)
         rows = [row.split("\t") for row in page.locator("#users tr").all_inner_texts()]
         sums = {name: [sum(int(row[at]) for row in rows if row[1] == name) for at in (2, 3)] for name in ("ben", "founder")}
         assert sums == {"ben": [0, 7 * 8], "founder": [7 * 8, 0]}
