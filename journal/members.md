@@ -73,7 +73,7 @@ One run of real processes on loopback, on three cores of a crowded machine: 50 m
 | removing the member of one session's middle hop | 0.65 s for the command, and 1.3 s until all 59 machines had it on disk | 0.48 s |
 | stopping each other peer in turn, and starting a later build in its place | 218 s | 0.64 s |
 
-The founder remembered all 50, so this shows little of how a removal spreads from peer to peer. A member's invitation had 261 letters.
+All eight digests were the reference run's. The founder remembered all 50, so this shows little of how a removal spreads from peer to peer. A member's invitation had 261 letters.
 
 At first a peer refused weights while it was not current. A founder who had been alone for 30 s then refused her first guest, whose own greeting had set her asking. The asker now waits for the round.
 
