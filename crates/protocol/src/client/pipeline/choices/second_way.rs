@@ -21,10 +21,12 @@ impl<'a> Choices<'a> {
         }
     }
 
-    /// Takes away the witnesses' peers in their blocks, unless they are hops there already, or sole holders.
+    /// Takes away the witnesses' peers in their blocks, unless they are hops there already, or sole holders. One that is gone
+    /// binds nothing, or a chain that has had too many pieces for its peers would be planned again just so.
     pub fn leave_out_witnesses(&mut self) {
         let replicas = self.context.replicas;
-        for witness in replicas.witnesses.iter().chain(&replicas.next_witnesses) {
+        let places = replicas.witnesses.iter().chain(&replicas.next_witnesses);
+        for witness in places.filter(|it| replicas.get(it.epoch).is_some()) {
             let is_hop = |it: &Hop| it.peer == witness.peer && it.span.overlaps(witness.span);
             let is_sole = replicas.sole.iter().any(|it| it.0 == witness.peer && it.1.overlaps(witness.span));
             if !is_sole && !replicas.route.iter().chain(&replicas.target).any(is_hop) {

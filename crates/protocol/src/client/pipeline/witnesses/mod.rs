@@ -72,6 +72,12 @@ impl Pipeline {
         &self.replicas.witnesses
     }
 
+    /// Those that the user should know of. In a dispute it is the further ones that tokens wait for.
+    fn shown_witnesses(&self) -> &[Hop] {
+        let next = &self.replicas.next_witnesses;
+        if self.witnesses.disputed.is_some() && !next.is_empty() { next } else { self.witnesses() }
+    }
+
     /// The same without any that have yet to be asked for, or have become hops.
     pub fn present_witnesses(&self) -> impl Iterator<Item = (NodeId, Span)> {
         let is_hop =
@@ -83,15 +89,16 @@ impl Pipeline {
             true => self.replicas.sole.trusts(it.peer, it.span),
             false => self.replicas.get(it.epoch).is_some_and(|it| !is_new(it)),
         };
-        self.witnesses().iter().filter(is_present).map(|it| (it.peer, it.span))
+        self.shown_witnesses().iter().filter(is_present).map(|it| (it.peer, it.span))
     }
 
     /// Whether its witnesses are worth showing in place of those that were `shown`: all have been granted, or a new one has begun to confirm.
     pub fn has_other_witnesses(&self, shown: &[(NodeId, Span)]) -> bool {
         let has_begun = |it: &Replica| it.receipted > 0 && !shown.contains(&(it.peer(), it.span));
+        let mut witnesses = self.shown_witnesses().iter().map(|it| self.replicas.get(it.epoch));
         !self.present_witnesses().eq(shown.iter().copied())
-            && (self.replicas.witnessing().all(|it| it.is_some_and(Replica::is_granted))
-                || self.replicas.witnessing().flatten().any(|it| it.is_witness() && has_begun(it)))
+            && (witnesses.clone().all(|it| it.is_some_and(Replica::is_granted))
+                || witnesses.any(|it| it.is_some_and(|it| it.is_witness() && has_begun(it))))
     }
 
     /// From now on these `sole` holders need no witness. They get one again in those of their blocks that a second holder has `deserted`.

@@ -292,7 +292,8 @@ impl Audit {
             state.earlier =
                 SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
             sole.relieve(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
-            state.changed_at = Some(scene.now);
+            // Nothing has failed while the last one serves on.
+            state.changed_at = state.changed_at.max(sole.relieved().next().is_none().then_some(scene.now));
         }
         (state.sole, state.heirs, state.heirs_at) = (sole, SoleHolders::default(), scene.now);
         scene.pipeline.set_sole(scene.now, state.sole.clone(), state.deserted.clone());
