@@ -8,7 +8,7 @@ use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
 use relay_protocol::Computed;
 
-use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms};
+use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, without_standbys};
 
 const THREE_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [0, 4], [4, 8], [4, 8], [4, 8]];
 
@@ -75,6 +75,23 @@ fn a_witness_is_cut_again_without_a_pause_once_its_hop_has_been_replaced_by_two(
     assert!((1..=2).contains(&since_cut_alike), "{routes:?} {witnesses:?}");
     assert_eq!(ends(story.witnesses()), [4, 8]);
     assert!(pause_ms(&story.ends_well().tokens[450..]) < 500);
+}
+
+#[test]
+fn a_witness_that_is_to_replace_a_leaving_hop_goes_on_while_the_hop_before_it_catches_up() {
+    let settings = [&["expect.verified=true", "peers.3.position_ms=0.3"], LONG].concat();
+    let mut story = Story::following(without_standbys(), &[[0, 8], [0, 4], [4, 8], [0, 4]], &settings);
+    story.run_until_delivered(100);
+    assert_eq!(story.session().routes.last().unwrap().chain.len(), 1);
+    story.strike_server_of(0, Fault::Leave);
+    let mut delivered = 100;
+    while story.session().routes.last().unwrap().chain.len() == 1 {
+        delivered += 1;
+        story.run_until_delivered(delivered);
+    }
+    let meanwhile = &story.session().tokens[99..];
+    assert!(meanwhile.last().unwrap().ms - meanwhile[0].ms > 3000, "{meanwhile:?}");
+    assert!(pause_ms(meanwhile) < 1000, "{} ms", pause_ms(meanwhile));
 }
 
 /// Counts the positions that peers compute for sessions.
