@@ -30,6 +30,8 @@ With the default turned, 17 tests of `strangers` and 10 stories failed. Each was
 | two faulty holders then ended a right answer | while three differ in the test, the answer waits |
 | [a successor's contradiction was forgotten](bugs/verifying-a-successor-s-receipts-come-too-late.md) if it left at once | a mismatch waits for its receipts |
 | [a witness across a cut got no bridge](bugs/verifying-a-witness-changes-sources-and-gets-no-bridge.md) | a silent link is not blamed |
+| an honest peer that was outvoted together with a liar stayed barred | it is cleared once that liar is convicted |
+| a silent peer that two others had outvoted was not convicted, since it had passed the test before its fault | its earlier answers do not count |
 | a sole holder that turned faulty was not caught | it takes the known-answer test every 10 s |
 | computing a dispute again counted as progress, so the stall time-out came late | a dispute that rests ends at that time-out |
 
@@ -47,7 +49,7 @@ Three of these were listed as tests that "say what only two pipelines do". That 
 | a verified follow-up starts only from a verified turn | it starts from any | the running hashes in its first receipts cover the prefix |
 | five tokens may come after a peer's death | 64 | 32 by which the ring leads, and 32 that wait at the gate |
 | `unverified` comes just before the tokens that it concerns | up to 31 sooner | it follows the tokens that are picked, so a small witness is also given up that much sooner |
-| a request fits half of a sole holder | all of it | it is computed once |
+| a request fits half of a sole holder | all of it, unless it needs over two replicas there | it is computed once |
 | a sole holder with no room for both chains shares them with a newcomer | it keeps the one that it has | |
 
 The audit's list has the first three as promises 114 and 115.
@@ -73,4 +75,4 @@ That is a second policy inside the audit, and probably no shorter than what it w
 
 - Admission still lets verified sessions fill only half of the smaller of two holders (`server/second_chain.rs`), and a peer that moves leaves twice a session's room (`placement/sessions.rs`). Both date from a sole holder's caching two chains.
 - In the small world of [VERIFIED.md](../docs/VERIFIED.md#what-it-costs), a verified chat's median first token took 1,183 ms, where two pipelines were recorded with 835. That was not traced.
-- [A spoilt standby](bugs/client-a-spoilt-standby-costs-two-replays.md) and [many liars](bugs/k17-admitted-limits.md) were expected to go or shrink. Their tests still fail.
+- The pause beside [many liars](bugs/k17-admitted-limits.md) was expected to shrink. Its test still fails.

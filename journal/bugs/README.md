@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 63
+## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [After a loss, a session can find no place on the holders that are left](admission-no-place-on-the-holders-that-are-left.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
@@ -68,7 +67,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 642
+## Fixed: 649
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -161,6 +160,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A prompt could swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
 - [A retry after a hang-up computed its prompt again](client-a-retry-threw-its-prefill-away.md)
 - [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
+- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
 - [A verified session waited for good for a holder that one lost answer had made a suspect](client-a-verified-session-never-asks-after-a-suspect.md)
@@ -232,6 +232,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The dashboard showed `2*3*4` as 234](dashboard-markdown-swallows-signs.md)
 - [The dashboard's chat did not say why it waited, and had smaller faults](dashboard-small-faults.md)
 - [The page lost typed text](dashboard-typed-text-is-lost.md)
+- [The page hid warnings, and gave up a question that waited for a holder](dashboard-waits-and-warnings.md)
 - [`--listen` had the router open a swarm with no key to the internet](defaults-listen-opened-the-router.md)
 - [Any local user could read an invitation in the process list](defaults-secrets-in-the-process-list.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
@@ -294,12 +295,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Three parts of a request changed or vanished with no word](gateway-small-changes-on-the-way-in.md)
 - [Ten times the turns of a stored conversation took 94 times the disk](gateway-stored-responses-grow-with-the-square.md)
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
+- [Four small mismatches with other programs](gateway-strict-clients-are-refused.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [The model's thoughts came back as the user's words, or not at all](gateway-thoughts-came-back-as-the-users-words.md)
 - [The user of a coding agent could not learn that blocks were unverified](gateway-unverified-blocks-go-untold.md)
 - [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [`relay reference --device vulkan` ended in SIGSEGV after its right answers](gpu-a-crash-at-the-exit.md)
+- [A prompt's product refilled a stage of shared memory while it was read](gpu-a-stage-was-refilled-while-it-was-read.md)
+- [A GPU that shares the machine's memory lost whatever the cache of files held](gpu-an-integrated-gpu-lost-the-page-cache.md)
 - [A GPU's known answers passed drivers that flush subnormals or sum wide rows wrongly](gpu-known-answers-had-gaps.md)
 - [A GPU's known answers passed a driver that attends wrongly to long contexts](gpu-known-answers-had-no-long-context.md)
 - [The GPU's tests failed on a machine with CUDA and no lavapipe](gpu-tests-on-cuda-needed-lavapipe.md)
@@ -472,7 +476,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer that joined from behind its founder's router announced only its address at home](net-a-housemate-announces-its-home-address.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
+- [A path that drops large packets was called a full swarm](net-a-narrow-path-is-called-a-full-swarm.md)
 - [A call from its own home hid from a peer that the internet could no longer dial it](net-a-neighbour-hides-a-move.md)
+- [A gateway whose machine got another address refused its next request](net-a-new-address-refuses-a-request.md)
 - [A peer that had joined at `localhost` was lost to its own machine with its last relay](net-a-peer-on-loopback-needs-its-relay.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A peer that joined at `localhost` told other machines to dial loopback](net-a-peer-that-joins-on-loopback.md)
