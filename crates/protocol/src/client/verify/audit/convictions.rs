@@ -16,10 +16,10 @@ impl Audit {
         let mut caught = std::mem::take(&mut self.test.failed);
         caught.sort_unstable();
         caught.dedup();
-        // The test is also set to holders that have no part in the session. One that is known to lie is no news then.
+        // The test is also set to holders that have no part in the session. One that was known to lie when that began is no news then.
         caught.retain(|&liar| {
             tracing::debug!(session = scene.progress.id.0, ?liar, "a peer failed the known-answer test");
-            let is_news = !scene.shared.reputation.is_convicted(liar);
+            let is_news = !(scene.shared.reputation.is_convicted(liar) && self.known_liars.contains(&liar));
             self.convict(scene, liar);
             is_news
         });

@@ -51,6 +51,8 @@ pub(super) struct Audit {
     strikes: Strikes,
     /// The peers that its client has convicted, and whether each has had a part in this session.
     liars: FxHashMap<NodeId, bool>,
+    /// Those that it had convicted when the session began.
+    known_liars: Vec<NodeId>,
     /// Those that have been outvoted in it, or convicted and let off since. They serve only beside a witness.
     discredited: FxHashSet<NodeId>,
     /// Those of them that have only been outvoted together with others, since one peer on their way has lied.
@@ -76,9 +78,9 @@ pub(in crate::client) enum Ruling {
 }
 
 impl Audit {
-    pub fn new(now: Time, blocks: u16) -> Audit {
+    pub fn new(now: Time, shared: &Shared) -> Audit {
         Audit {
-            test: KnownAnswers::new(blocks),
+            test: KnownAnswers::new(shared.config.model.blocks),
             test_at: now,
             unverified: Unverified::default(),
             dispute: None,
@@ -91,6 +93,7 @@ impl Audit {
             mismatch_since: None,
             strikes: Strikes::default(),
             liars: FxHashMap::default(),
+            known_liars: shared.reputation.convicted().collect(),
             discredited: FxHashSet::default(),
             accused: FxHashSet::default(),
             distrusted: FxHashSet::default(),
