@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import ENVIRONMENT, MODEL, RELAY, Process, reference, run, until
+from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, Process, reference, run, until
 
 
 @pytest.fixture(autouse=True)
@@ -59,18 +59,17 @@ def test_a_founder_with_no_folder_frees_its_memory_and_finds_its_swarm_again(swa
     assert founder.child.wait() == 0
 
 
-def test_it_serves_only_within_its_hours_by_the_local_clock(monkeypatch, tmp_path):
+@pytest.mark.parametrize("hours, event", [((5, 3600), "listening"), ((-3600, 5), "paused")])
+def test_it_begins_and_ends_at_its_hours_by_the_local_clock(monkeypatch, hours, event):
     monkeypatch.setitem(ENVIRONMENT, "TZ", "LOC-5")
     began = time.time()
-    at = lambda seconds: time.strftime("%H:%M:%S", time.gmtime(began + 5 * 3600 + seconds))
-    command = [RELAY, "--json", "serve", "--model", MODEL, "--hours", f"{at(-60)}-{at(10)},{at(15)}-{at(3600)}"]
+    times = "-".join(time.strftime("%H:%M:%S", time.gmtime(began + 5 * 3600 + seconds)) for seconds in hours)
+    command = ["timeout", str(PATIENCE), RELAY, "--json", "serve", "--model", MODEL, "--hours", times]
     with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE) as peer:
-        try:
-            events = (json.loads(line)["event"] for line in peer.stdout)
-            assert "paused" in events and time.time() > began + 9
-            assert "serving" in events and time.time() > began + 14
-        finally:
-            peer.kill()
+        has_come = event in (json.loads(line)["event"] for line in peer.stdout)
+        waited = time.time() - began
+        peer.terminate()
+    assert has_come and waited > 4
 
 
 @pytest.fixture
@@ -137,5 +136,5 @@ def test_with_room_to_spare_a_left_model_goes_after_a_week(swarm, models, tmp_pa
     volunteer(swarm, second, weights)
     assert (old / "block-0").exists()
     os.utime(tmp_path / f"cache/relay/models/{old.name}.left", (0, time.time() - 8 * 24 * 3600))
-    volunteer(swarm, second, weights)
-    assert not old.exists()
+    swarm.keep(Process(f"serve --join {second.address} --weights {weights}"))
+    until(lambda: not old.exists())
