@@ -138,6 +138,7 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits; a model goes once its address answers with another |
 | [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
@@ -145,6 +146,7 @@ Read these first, in this order.
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
+| [spare-work](spare-work.md) | a peer ends a batch's sessions, youngest first, when that lets any other in |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [long-contexts](long-contexts.md) | copies that are ready; replicas that outlast refusals and turns; a price for thin uplinks |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
