@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 66
+## Open: 63
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [After a loss, a session can find no place on the holders that are left](admission-no-place-on-the-holders-that-are-left.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A long context is uncovered while its copy is being made](copies-a-long-context-is-uncovered-while-it-is-copied.md)
 - [After a loss between two turns, a follow-up may have no use of its copies](copies-a-loss-between-two-turns.md)
 - [A founder who last joined by a friend's invitation passes for a member after an upgrade](invite-an-upgraded-founder-passes-for-a-member.md)
@@ -35,7 +34,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [K18b. A far client takes over 10 s to leave a standby that does no work](k18b-a-deaf-standby-far-away.md)
-- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K21. A damaged model's error comes minutes late while a holder is away](k21-a-damaged-model-s-error-comes-late.md)
 - [K98a. Sixty peers that join together are sometimes uneven by two holders](k98a-a-crowd-joins-unevenly.md)
 - [K98b. On thin uplinks a third session is sometimes refused](k98b-thin-uplinks-refuse-a-third-session.md)
@@ -48,6 +46,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A peer on a thin uplink looks dead while it learns that](net-a-thin-peer-looks-dead-while-it-learns.md)
 - [On slow connections, a late answer can pass for a repair or a hole](notices-a-late-answer-passes-for-a-fault.md)
 - [A late client in a cut can tell of a hole that is not there, or of one too late](notices-a-late-client-misjudges-a-cut.md)
+- [Holders that lack a session's feature are called full](notices-old-holders-are-called-full.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
@@ -65,13 +64,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
-- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 641
+## Fixed: 651
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -106,6 +103,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A batch counted answers that a failed sync had left only in memory](batch-counts-answers-whose-sync-failed.md)
 - [Through SOCKS, a batch hung after the proxy's machine had rebooted](batch-hangs-behind-socks.md)
 - [A batch hung when its gateway's machine lost power](batch-hangs-on-a-lost-gateway.md)
+- [A batch kept other gateways' callers out](batch-keeps-another-gateway-s-caller-out.md)
 - [A large batch did not stop at a hole](batch-never-stops-at-a-hole.md)
 - [A batch never stopped if its gateway verified, and one of two holders was gone](batch-never-stops-without-a-witness.md)
 - [Two short outages of its gateway stopped a batch](batch-two-short-outages-count-as-one.md)
@@ -164,6 +162,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A prompt could swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
 - [A retry after a hang-up computed its prompt again](client-a-retry-threw-its-prefill-away.md)
 - [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
+- [A standby that once computed wrongly costs two replays](client-a-spoilt-standby-costs-two-replays.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
 - [A verified session waited for good for a holder that one lost answer had made a suspect](client-a-verified-session-never-asks-after-a-suspect.md)
@@ -385,6 +384,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [K18. A standby that overstated its rows could hold a session for ever](k18-a-standby-overstates-its-rows.md)
+- [K20. A dispute that nobody can decide may be called a repair](k20-an-undecided-dispute-is-replayed.md)
 - [K105. Peers in shards of 50 never stopped moving](k105-small-shards-never-settle.md)
 - [A removed key worked for as long as its file kept changing](keys-a-removed-key-outlasts-a-busy-file.md)
 - [A keys file that was empty for a moment reset all usage](keys-a-slow-save-resets-usage.md)
@@ -654,6 +654,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
 - [A dispute that nobody can decide is replayed without a rest](verifying-a-dispute-has-no-end.md)
+- [A dispute whose receipts had been struck out stalled an answer for good](verifying-a-dispute-outlives-its-receipts.md)
 - [A faulty heir keeps the hop of a sole holder that was only paused](verifying-a-faulty-heir-keeps-its-hop.md)
 - [A holder whose link comes and goes counts as away](verifying-a-flapping-holder-counts-as-away.md)
 - [A holder whose link comes and goes still counted as away](verifying-a-flapping-holder-still-counts-as-away.md)
@@ -662,6 +663,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
 - [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
 - [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
+- [A quick answer never took back the witness that it had lost](verifying-a-quick-answer-never-regains-its-witness.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
 - [A sole holder that repeats its lies in one replay keeps a dispute open for good](verifying-a-repeated-lie-keeps-a-dispute-open.md)
 - [Restarting one of two holders stalls a long answer until it fails](verifying-a-restart-stalls-a-long-answer.md)
@@ -671,9 +673,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [A successor that contradicted an answer and left was forgotten](verifying-a-successor-s-receipts-come-too-late.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
+- [A witness that reached only its client changed sources for ever](verifying-a-witness-changes-sources-and-gets-no-bridge.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
 - [An answer learned late of the holder that could succeed its sole one](verifying-an-heir-is-found-late.md)
+- [An outvoted holder beside one sound holder stalls answers](verifying-an-outvoted-holder-stalls-answers.md)
 - [A holder that no plan can use still counts as a witness](verifying-an-unusable-holder-counts-as-a-witness.md)
 - [With several small holders, verified answers starved after a large one's loss](verifying-both-chains-on-small-holders.md)
 - [A session waits for good beside two holders that have both lied and recovered](verifying-convicted-sole-holders-never-check-each-other.md)
@@ -681,6 +686,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With unequal holders, no room was kept for the second chain](verifying-no-room-for-the-second-chain.md)
 - [With three holders, one loss makes both chains start again from the first token](verifying-one-loss-restarts-both-chains.md)
 - [One request that overflows turns the fallback off for its whole client](verifying-one-overflow-turns-the-fallback-off.md)
+- [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
@@ -704,6 +710,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Peers that restarted together swapped spans, and fetched their weights again](weights-a-returning-peer-ignores-its-disk.md)
 - [A Hub that was down kept a peer from the weights on its own disk](weights-a-silent-hub-keeps-a-holder-down.md)
 - [A sole holder that rebooted took other blocks, and its sessions waited for a whole fetch](weights-a-sole-holder-gives-way-to-a-fetcher.md)
+- [An old model's weights kept a volunteer from serving the new one](weights-an-old-model-fills-the-disk.md)
 - [A peer that ran from a model file only wrote its copies](weights-copies-of-a-file-are-only-written.md)
 - [A power cut soon after a fetch destroyed the swarm's last copy of some weights](weights-fetched-but-never-synced.md)
 - [No weights passed through a founder whose server gave under 105 kB/s](weights-never-pass-a-slow-server.md)
