@@ -17,11 +17,15 @@ One struct served ordinary sessions, two pipelines and witnesses, and most of it
 | the protocol's lines | 46,414 | 44,954 |
 | its constants | 691 | 685 |
 
-These count the deletion and the mends below, and no other change. Sides, partitions, recruits and lineages are gone, with the rules for a sole holder that cached a session twice. `Verifier` is now a pipeline and one of two checks.
+These count the deletion and the first mends below, and no other change. Later mends brought `client/verify` to 3,684 lines, with the same constants.
+Sides, partitions, recruits and lineages are gone, with the rules for a sole holder that cached a session twice. `Verifier` is now a pipeline and one of two checks.
+
+Unverified sessions are untouched in the simulator: `smoke`, `return`, `lan`, `friends` and 40 ordinary seeds of the fuzzer wrote the same histories before and after, but for the sizes of structs and the strategy's name.
+None of those has a liar, so an ordinary session's disputes rest on the tests of `strangers`.
 
 ## What the old tests found
 
-With the default turned, 17 tests of `strangers` and 10 stories failed. Each was first taken for a fault of witnesses, and these were.
+With the default turned, 17 tests of `strangers` and a dozen stories failed. Each was first taken for a fault of witnesses, and these were.
 
 | fault | mend |
 | --- | --- |
@@ -39,7 +43,7 @@ Two pipelines caught such a sole holder only by luck, when its fault began betwe
 
 One more was found by reading. A verified session asks a standby for room before it migrates to it, and that rule looked for two chains, so witnesses had been measured without it. It is on again.
 
-Three of these were listed as tests that "say what only two pipelines do". That was a wrong guess, made without tracing them.
+Two of these were listed as tests that "say what only two pipelines do". That was a wrong guess, made without tracing them.
 
 ## Promises that changed
 

@@ -112,9 +112,6 @@ As real processes, 19 of 21 Python tests of verifying, steering, recording and d
 
 ## What is open
 
-- **Fourteen tests of `strangers` say what only two pipelines do.** `tests/strangers/witnessed.rs` lists them, and runs the rest with witnesses. Nine rest on a sole holder's computing twice, and two on sides in follow-ups.
-  Two more, of `late_tokens.rs` and `holdups.rs`, expect a witness to send rows. `WITNESSES=1` runs the simulator's stories with witnesses too, and those are not yet held to it.
-- **A sole holder that changes its answers is no longer caught by itself.** Two chains through it used to differ when its fault began between their steps.
 - **Tokens come later after a loss.** Up to 31 that were held may still be confirmed, where two pipelines deliver five. An `unverified` notice may come as many tokens early.
 - **A sole holder with two hops keeps the rows of both.** In a KV cache that the answer nearly fills, the session may then replay over and over: 3 of 200 seeds with `--liars --where-possible --cache-ends --drafts`.
   That cause is a guess from one trace.

@@ -1,7 +1,7 @@
 # Witnesses are planned, watched and repaired as a route is
 
-**Decision.** Behind `--strategy witnesses=true`, a verified session's witnesses are a second chain that draws on the route's pool of replicas. The same planner finds them, the same polls and blame
-watch them, and the same bridges carry their rows. [receipts.md](receipts.md) has the rule by which they confirm a token. It is not the default: see [what is left](#what-is-left).
+**Decision.** A verified session's witnesses are a second chain that draws on the route's pool of replicas. The same planner finds them, the same polls and blame
+watch them, and the same bridges carry their rows. [receipts.md](receipts.md) has the rule by which they confirm a token. It was measured behind `--strategy witnesses=true`, and is now [the only way of verifying](one-pipeline.md).
 
 ## The problem
 
