@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 63
+## Open: 62
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -64,11 +64,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 651
+## Fixed: 652
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -689,6 +688,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
+- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)

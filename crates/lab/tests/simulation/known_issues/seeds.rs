@@ -39,9 +39,7 @@ fn no_newcomer_passes_a_verified_answer_that_waits_for_a_holder() {
     never_show(Symptom::Overtaken, &[(1116, liars_by_default())]);
 }
 
-// Known issue: journal/bugs/verifying-three-hops-on-one-successor.md
 #[test]
-#[should_panic(expected = "shows Stuck")]
 fn an_answer_whose_successor_has_three_of_its_hops_goes_on() {
     never_show(Symptom::Stuck, &[(2072, Options { cache_ends: true, drafts: true, ..liars_by_default() })]);
 }
