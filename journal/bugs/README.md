@@ -72,7 +72,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 641
+## Fixed: 642
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Nothing checked that simulated tokens were not impossibly fast](ci-tokens-too-fast-unchecked.md)
 - [CI took over an hour](ci-took-over-an-hour.md)
 - [A long wait passed the gate if it was called `capacity`, even where nothing was short](ci-unfounded-waits-failed-nothing.md)
+- [An error names a file as INVITATION](cli-a-hash-is-blanked-as-an-invitation.md)
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)

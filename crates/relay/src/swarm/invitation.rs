@@ -132,8 +132,11 @@ fn has_beginning(word: &str) -> bool {
     letters.is_some_and(|letters| letters.len() >= LEAST_PIECE)
 }
 
+/// Errors name files by hexadecimal hashes. One piece in seven million looks like one.
 fn is_piece(word: &str) -> bool {
-    word.len() >= LEAST_PIECE && word.chars().all(|c| matches!(c, 'a'..='z' | '2'..='7'))
+    word.len() >= LEAST_PIECE
+        && !word.chars().all(|c| c.is_ascii_hexdigit())
+        && word.chars().all(|c| matches!(c, 'a'..='z' | '2'..='7'))
 }
 
 impl fmt::Display for Invitation {
@@ -186,6 +189,11 @@ mod tests {
         let broken = format!(" {}\n{}\n", &word[..40], &word[40..]);
         assert_eq!(broken.parse::<Invitation>().unwrap(), example());
         assert_eq!(example().key().unwrap().to_bytes(), [7; 32]);
+    }
+
+    #[test]
+    fn a_hash_is_not_taken_for_a_piece() {
+        assert!(is_piece(&example().to_string()[20..][..LEAST_PIECE]) && !is_piece("abcdef234567abcd"));
     }
 
     #[test]
