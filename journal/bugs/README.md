@@ -149,6 +149,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Nothing checked that simulated tokens were not impossibly fast](ci-tokens-too-fast-unchecked.md)
 - [CI took over an hour](ci-took-over-an-hour.md)
 - [A long wait passed the gate if it was called `capacity`, even where nothing was short](ci-unfounded-waits-failed-nothing.md)
+- [An error names a file as INVITATION](cli-a-hash-is-blanked-as-an-invitation.md)
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
