@@ -77,6 +77,8 @@ That is a second policy inside the audit, and probably no shorter than what it w
 
 ## What is left
 
+- With `scripts/gate` on a debug build, `liars:real:1` broke no promise, and each of five seeds of `friends-defaults:real` only its limit of refusals, with 1.1% to 1.9%. But they took 676 and about 70 s of CPU on a crowded machine,
+  where `costs.toml` has 270 and 10. How much of that is the build's, and how much the witnesses', was not measured.
 - Admission still lets verified sessions fill only half of the smaller of two holders (`server/second_chain.rs`), and a peer that moves leaves twice a session's room (`placement/sessions.rs`). Both date from a sole holder's caching two chains.
 - In the small world of [VERIFIED.md](../docs/VERIFIED.md#what-it-costs), a verified chat's median first token took 1,183 ms, where two pipelines were recorded with 835. That was not traced.
 - The pause beside [many liars](bugs/k17-admitted-limits.md) was expected to shrink. Its test still fails.

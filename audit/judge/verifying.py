@@ -18,6 +18,7 @@ def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
         judge_fallback(v, truth, s)
         judge_survivors(v, truth, s)
     elif is_verified(s):
+        judge_witnesses(v, s)
         v.hold("86", not unverified(s), "a session that asked to be verified fell back", s)
     elif s["tokens"] and s["via"] != "whole":
         v.hold("87", not notices(s, "witness"), "a witness, although verifying is off", s)
@@ -26,16 +27,20 @@ def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
 def judge_witnesses(v: Verdict, s: Json) -> None:
     """The chains that were in force at a token are the last before it. A peer that has left them may have confirmed some more."""
     confirms_until: dict[int, dict[str, int]] = defaultdict(dict)
+    witnessed_until: dict[int, int] = {}
     chains = notices(s, "route", "witness")
     for index, end in pairwise([*sorted({n["after"] for n in chains if n["after"] < len(s["tokens"])}), len(s["tokens"])]):
         last = {n["event"]: n for n in s["notes"] if n["after"] <= index}
         for peer, lo, hi in (hop for n in chains if n["after"] == index for hop in n["chain"]):
             for block in range(lo, hi):
                 confirms_until[block][peer] = end + MOST_LATE_TOKENS
+        shown = blocks_in(hop[1:] for n in notices(s, "witness") if n["after"] == index for hop in n["chain"])
+        witnessed_until |= dict.fromkeys(shown, end + MOST_LATE_TOKENS)
         route, witness = last["route"], last.get("witness", {"chain": [], "after": None})
         blocks = blocks_in(hop[1:] for hop in route["chain"]) - blocks_in(last.get("unverified", {}).get("blocks", []))
         have_two = all(sum(end <= until for until in confirms_until[block].values()) >= 2 for block in blocks)
-        is_confirmed = witness["after"] == index and have_two and not blocks & self_witnessed(route, witness)
+        have_witnesses = have_two and all(end <= witnessed_until.get(block, 0) for block in blocks)
+        is_confirmed = witness["after"] == index and have_witnesses and not blocks & self_witnessed(route, witness)
         v.hold("84", not blocks or is_confirmed, "blocks that were not named had no witness of their own", s, f"token {index}".format)
 
 

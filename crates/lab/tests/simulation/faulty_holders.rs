@@ -39,7 +39,11 @@ fn under_way((_, pins, true_answers): Swarm, asks: &[Verify]) -> (Story, Node) {
 }
 
 fn asking(strategy: Strategy, pins: &[[u16; 2]], asks: &[Verify]) -> Story {
-    let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", 30 * nth);
+    asking_every(30, strategy, pins, asks)
+}
+
+fn asking_every(seconds: usize, strategy: Strategy, pins: &[[u16; 2]], asks: &[Verify]) -> Story {
+    let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", seconds * nth);
     let events = format!("events=[{}]", Vec::from_iter((0..asks.len()).map(ask)).join(","));
     let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
     let mut settings = vec!["expect={ verified = true }", "load.output_tokens=[2000, 2000]", &events];
@@ -89,16 +93,20 @@ fn an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder() 
 
 #[test]
 fn an_answer_takes_no_more_tokens_from_a_holder_that_another_request_has_caught() {
-    for swarm @ (verify, ..) in swarms(&[false, true]) {
-        let (mut story, faulty) = spoilt(swarm, &[verify, Verify::WherePossible], 1000.0);
+    for (verify, pins, true_answers) in swarms(&[false, true]) {
+        let strategy = Strategy { true_answers, ..Strategy::default() };
+        let mut story = asking_every(15, strategy, pins, &[verify, Verify::WherePossible]).started();
+        story.run_until_delivered(20);
+        let faulty = story.server_of(BACK[0]);
         join(&mut story, 2, faulty);
+        // A verified answer tests its sole holders itself, at 10 s and at 20 s.
+        story.simulation.run_for(11.0 - last_token_ms(story.session()) as f64 / 1000.0);
+        story.simulation.strike(faulty, Fault::Lie { for_s: 1000.0 });
         story.simulation.run_for(50.0);
         let [first, second] = &story.judge().0.sessions[..] else { panic!() };
         is_soon_distrusted(first);
-        // A verified answer tests its sole holders itself, before the second request comes.
-        let catcher = if verify == Verify::Off { second } else { first };
-        let caught_ms = catcher.liars.first().expect("it has been caught").1;
-        assert!(last_token_ms(first) <= caught_ms + 100);
+        let caught_ms = second.liars.first().expect("the second request has caught it").1;
+        assert!((15_000..=caught_ms + 100).contains(&last_token_ms(first)) && caught_ms < 20_000);
     }
 }
 
