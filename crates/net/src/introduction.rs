@@ -85,7 +85,7 @@ async fn introduce(
 
 async fn ask_model(stream: &mut Stream) -> io::Result<ModelInfo> {
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
-    outbox.greet(&Hello { model: None, listens: None, caller_port: None })?;
+    outbox.greet(&Hello { model: None, listens: None, caller_port: None, reads_coded: false })?;
     poll_fn(|cx| outbox.poll_write(cx, stream, None)).await?;
     match poll_fn(|cx| inbox.poll_frame(cx, stream, &mut [0; 256])).await? {
         Frame::Hello(hello) => {

@@ -284,6 +284,7 @@ async fn run(
         if let Some(seeder) = &mut seeder {
             node.announce_seeder(seeder);
         }
+        node.follow_uplink();
         drive(&mut node, cx)?;
         if let Some(edge) = &edge {
             edge.set_busy(node.busy());

@@ -4,6 +4,9 @@ mod backpressure;
 mod buffer_limit;
 mod channel;
 mod circuit;
+mod coding;
+#[cfg(test)]
+mod coding_tests;
 mod deliveries;
 mod dial;
 mod dial_limit;
@@ -43,6 +46,9 @@ const FRAMES_A_TURN: usize = 64;
 /// So much of the name of a stranger's model is logged.
 const MOST_NAME_CHARS: usize = 60;
 
+/// Rows are coded on an uplink of up to this many Mbit/s. From about 150 on, the saved bytes would be sent sooner than they are saved.
+const FASTEST_CODED_MBIT: f32 = 100.0;
+
 /// What the wire tells its node.
 pub enum WireEvent {
     /// A peer of this swarm said where it listens.
@@ -68,6 +74,8 @@ pub struct Wire {
     pub is_client: bool,
     hello: Hello,
     edge: Option<Arc<dyn Edge>>,
+    /// Whether its uplink is slower than the coder.
+    codes_rows: bool,
     channels: FxHashMap<ConnectionId, Channel>,
     /// The channels that may be sent on, oldest first. Two nodes that dial each other at once have two channels. Each
     /// node then sends only on its first, so that its messages stay in order.
@@ -101,6 +109,7 @@ impl Wire {
             is_client: false,
             hello,
             edge,
+            codes_rows: false,
             channels: FxHashMap::default(),
             open: FxHashMap::default(),
             dialing: FxHashMap::default(),
@@ -119,6 +128,12 @@ impl Wire {
             events: VecDeque::new(),
             buffered_since_count: 0,
         }
+    }
+
+    /// Takes the speed of its uplink. An emulated link charges each message its weight, however few bytes it has.
+    pub fn set_uplink(&mut self, mbit: f32) {
+        let is_emulated = self.edge.as_ref().is_some_and(|edge| edge.emulates_links() || edge.pads());
+        self.codes_rows = mbit <= FASTEST_CODED_MBIT && !is_emulated;
     }
 
     /// Says whether it began a dial, after which the swarm needs polling.
@@ -147,6 +162,7 @@ impl Wire {
         }
         self.last_look.get_or_insert(now);
         channel.reported.is_stale = true;
+        channel.code_rows(self.codes_rows);
         let before = channel.buffered_bytes();
         match channel.send(cause, &frame, weight, self.edge.as_deref()) {
             Ok(bytes) => {
@@ -307,7 +323,7 @@ impl Wire {
                         self.watch(connection);
                     }
                 }
-                Poll::Ready(Some(Frame::Date(_) | Frame::Filler | Frame::Unknown)) => {}
+                Poll::Ready(Some(Frame::Date(_) | Frame::Filler | Frame::Coded | Frame::Unknown)) => {}
                 Poll::Ready(Some(Frame::Bye)) => {
                     if channel.is_circuit() {
                         self.on_circuit_drained(node);
