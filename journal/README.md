@@ -70,6 +70,7 @@ Read these first, in this order.
 | [detours](detours.md) | links are kept, and relayed peers pass circuits on, when no relay is left |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
+| [narrow-paths](narrow-paths.md) | a socket that is stuck on a large segment has the next connection write small ones |
 | [slow-start](slow-start.md) | on Linux, a socket has Reno until its first loss or long queue, since HyStart made replays crawl |
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
@@ -81,7 +82,7 @@ Read these first, in this order.
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
-| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: a queue for dials halves the heal; not yet in the product |
+| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: one queue for dials, fewer of them, and a costly bootstrap of Kademlia |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
@@ -114,6 +115,7 @@ Read these first, in this order.
 | [row-sizes](row-sizes.md) | each boundary has a shape of its own: several streams, token ids and an indexer's picks |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [integer-attention](integer-attention.md) | quantised models attend with keys of 12 bits and values of 8, so that tensor cores give the CPU's bits |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
 | [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
@@ -126,6 +128,7 @@ Read these first, in this order.
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
+| [card-and-memory](card-and-memory.md) | the CPU has places in that ring too, if the user asks for both memories |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 
@@ -135,6 +138,7 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
@@ -159,6 +163,7 @@ Read these first, in this order.
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR for steps |
 | [simulator-speed](simulator-speed.md) | where a simulation's time goes; a native build saves 8%, and little else does |
 | [processes](processes.md) | the lab's runs with real processes |
+| [hashed-processes](hashed-processes.md) | processes may compute the hashed model, which spares only the lab |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |

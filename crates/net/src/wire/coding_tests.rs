@@ -29,7 +29,7 @@ fn framed(body: &[u8]) -> Vec<u8> {
 
 /// The body of a coded frame that stands for `body`.
 fn coded(body: &[u8]) -> Vec<u8> {
-    coding::code(body, vec![6]).unwrap()
+    coding::code(body, vec![7]).unwrap()
 }
 
 #[test]

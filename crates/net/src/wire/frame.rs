@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::coding;
 use super::dial_limit::Cause;
-use crate::Edge;
+use crate::{Edge, Removal};
 
 const PREFIX_BYTES: usize = 4;
 
@@ -35,6 +35,8 @@ pub enum Frame {
     Date(u64),
     /// Has no meaning, and only keeps TCP from idling. See [`KeepWarm`](crate::KeepWarm).
     Filler,
+    /// The founder has removed a member.
+    Removal(Box<Removal>),
     /// The rest of its bytes are another frame, [made smaller](coding). That one is read in its place.
     Coded,
     /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
