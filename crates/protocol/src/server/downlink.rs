@@ -60,6 +60,8 @@ impl Downlink {
             Class::Background => (BACKGROUND_SHARE, self.background_streams),
             _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
+        let share = if share == BACKGROUND_SHARE { crate::probe::k("BGSHARE", 0.1) } else { share }; //PROBE
+        if class <= Class::Repair { return share * self.bulk_mbit() / (streams / weight(class) / crate::probe::k("RATE", 1.0)).max(1.0); } //PROBE
         share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
     }
 

@@ -32,6 +32,7 @@ pub(super) struct Waiting {
     /// As how many steps they count.
     weight: f32,
     owed_ms: f32,
+    repairs: u32, //PROBE
     /// All the copies that the link feeds, and those that are far behind, whichever end holds them up.
     copies: u32,
     filling: u32,
@@ -44,6 +45,7 @@ impl Waiting {
 
     /// Counts one whose rows would take `ms`.
     pub fn add(&mut self, class: Class, ms: f32) {
+        self.repairs += u32::from(class == Class::Repair); //PROBE
         self.weight += match class {
             Class::Decode => 0.0,
             Class::Repair => REPAIR_WEIGHT,
@@ -105,6 +107,7 @@ impl UplinkBudget {
 
     /// Whether its copies fall behind. Then even right drafts do harm, since sessions that end sooner bring the next prompts sooner.
     pub fn is_behind(&self) -> bool {
+        if crate::probe::on("DEAR") && self.waiting.weight >= 80.0 && self.waiting.repairs > 0 { return true; } //PROBE
         self.waiting.filling as f32 > 1.0 + MOST_FILLING * self.waiting.copies as f32
     }
 

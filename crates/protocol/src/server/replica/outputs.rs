@@ -190,6 +190,7 @@ impl Replica {
         let Reader { key: (node, id), feed: Feed { serial, .. }, is_tap, .. } = self.readers[index];
         let [start, end] = [rows.start, rows.committed_end()].map(|row| self.position_of(row, is_tap));
         self.charge(node, end.saturating_sub(start));
+        { let f = self.readers[index].feed; let kind = if node == self.client { usize::from(!self.is_last) } else if f.is_witness { 2 } else if f.class == Class::Background { 3 } else { 4 }; let n = rows.committed_end().saturating_sub(rows.start).min(rows.count()); let is_fill = !self.spec.demand.has_tokens() && rows.start < self.spec.demand.length || rows.start + 32 < self.inputs.end().max(self.spec.demand.length); crate::probe::rows(kind, is_tap, if is_fill { 0 } else { n }, if is_fill { n } else { 0 }, rows.count() - n); } //PROBE
         let wait_ms = to_ms(out.outbox.free_at() - now) + out.outbox.send_ms(out.outbox.position_bytes);
         let spent = Spent {
             link_ms: self.spent.link_ms + wait_ms,
