@@ -28,6 +28,7 @@ Read these first, in this order.
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
+| [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled, so an indebted tap's copy reads the standby before it |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [repair-tail](repair-tail.md) | what the slowest repairs wait for, and why replays are not striped |
@@ -77,6 +78,7 @@ Read these first, in this order.
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
+| [coded-rows](coded-rows.md) | on a slow uplink the rows' exponents go through a Huffman code, which saves 19% and loses no bit |
 | [row-cpu](row-cpu.md) | AES-GCM where both CPUs have it, and rows packed on vectors; copies mattered little |
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |

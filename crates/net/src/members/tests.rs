@@ -138,7 +138,7 @@ async fn a_removal_passes_over_a_connection_that_is_open() {
         crate::call::Call::make(&hers.address().0, PROTOCOL, Some(SwarmKey::of(bob)), None).await.unwrap();
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
     let model = Some(options(bob, &[]).model.info().clone());
-    outbox.greet(&Hello { model, listens: None, caller_port: None }).unwrap();
+    outbox.greet(&Hello { model, listens: None, caller_port: None, reads_coded: false }).unwrap();
     let from_bob = Removal::issue(&ada.keys, name("mal"), 1);
     outbox.push(&Frame::Removal(from_bob.into()), None).unwrap();
     poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
