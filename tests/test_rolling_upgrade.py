@@ -69,7 +69,7 @@ class CalledFull(Exception):
 @pytest.mark.xfail(strict=True, raises=CalledFull, reason="journal/bugs/notices-old-holders-are-called-full.md")
 def test_a_session_whose_feature_no_holder_has_is_not_told_that_they_are_full(swarm):
     swarm.serve("0..8")
-    end = events(generate(LATER, swarm, "255 --stall-timeout 3s", 5))[-1]
+    end = events(generate(LATER, swarm, "255 --stall-timeout 10s", 5))[-1]
     if end["code"] == "busy":
         raise CalledFull(end)
     assert end["code"] == "no_holder"

@@ -9,6 +9,9 @@ from pathlib import Path
 import pytest
 from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, Process, reference, run, until
 
+# No other test listens there, so a port that is freed stays free.
+OWN_IP = "127.0.0.88"
+
 
 @pytest.fixture(autouse=True)
 def home(monkeypatch, tmp_path):
@@ -107,7 +110,7 @@ def test_it_holds_and_keeps_only_what_its_disk_allows(swarm, models, tmp_path):
 
 
 def test_only_a_model_that_its_swarm_has_left_makes_way_and_nobody_else_s_files(swarm, models, tmp_path):
-    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0")), tmp_path / "weights"
+    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
     volunteer(swarm, first, weights)
     [old] = {part.parent for part in weights.glob("*/*")}
     parts, limit = set(old.iterdir()), f"--disk {size(weights) * 3 // 2}"
@@ -122,17 +125,17 @@ def test_only_a_model_that_its_swarm_has_left_makes_way_and_nobody_else_s_files(
     assert b"no room" in refused.value.stderr and all(part.exists() for part in parts)
 
     first.kill()
-    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen 127.0.0.1:{first.address.split('/')[4]}"))
+    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
     assert volunteer(swarm, second, weights, limit) == [0, 9]
     assert not any(part.exists() for part in parts) and all(file.read_text() == "mine" for file in others)
 
 
 def test_with_room_to_spare_a_left_model_goes_after_a_week(swarm, models, tmp_path):
-    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0")), tmp_path / "weights"
+    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
     volunteer(swarm, first, weights)
     [old] = {part.parent for part in weights.glob("*/*")}
     first.kill()
-    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen 127.0.0.1:{first.address.split('/')[4]}"))
+    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
     volunteer(swarm, second, weights)
     assert (old / "block-0").exists()
     os.utime(tmp_path / f"cache/relay/models/{old.name}.left", (0, time.time() - 8 * 24 * 3600))

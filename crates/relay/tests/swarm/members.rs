@@ -49,6 +49,17 @@ impl Ada {
         self.machine.run(&format!("members remove {args} --data own")).expect_exit(0);
     }
 
+    /// Her commands reach only the peers that her own peer has written down.
+    fn until_remembers<'a>(&self, nodes: impl IntoIterator<Item = &'a Node>) {
+        let (start, peers) = (Instant::now(), self.machine.path("own/peers"));
+        for node in nodes {
+            while !peers.join(&node.peer).exists() {
+                assert!(start.elapsed() < PATIENCE);
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+    }
+
     /// Each name, and whether it is removed.
     fn list(&self) -> Vec<(String, bool)> {
         let mut command = self.machine.run("members list --data own");
@@ -183,6 +194,7 @@ fn a_member_who_is_a_hop_is_shut_out_under_load_with_the_founder_s_peer_off_and_
     let mut her_peer = serve(&machines[3], &format!("{eve} --blocks 0..1 --step-ms 500"));
     let back = serve(&machines[1], &format!("{carol} --blocks 4..8 --step-ms 1"));
     until_listed(&dave, 4);
+    ada.until_remembers([&front, &back]);
     drop(founder);
     ada.remove("eve");
 
@@ -216,6 +228,7 @@ fn a_peer_with_an_old_disk_hears_of_the_removal_from_other_members() {
     let mut his = serve(&machines[2], &format!("{bob} --blocks 0..2 --data data"));
     until_listed(&bob, 4);
     assert!(hostile.is_served(&his) && hostile.gets_weights(&his));
+    ada.until_remembers(&others);
     his.process.kill();
     ada.remove("eve");
     drop(founder);
@@ -270,12 +283,7 @@ fn a_founder_who_has_lost_her_list_lets_nobody_back_in_and_can_still_remove() {
     let founder = ada.found();
     let [bob, carol, dave, eve] = ada.add(["bob", "carol", "dave", "eve"]);
     let others = [(0, &bob), (1, &carol)].map(|(at, who)| serve(&machines[at], who));
-    // The founder has then written them down.
-    let (start, peers) = (Instant::now(), ada.machine.path("own/peers"));
-    while !others.iter().all(|node| peers.join(&node.peer).exists()) {
-        assert!(start.elapsed() < PATIENCE);
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    ada.until_remembers(&others);
     let [late] = ada.add(["late"]);
     ada.remove("eve");
     drop(founder);
