@@ -228,7 +228,7 @@ impl View<'_> {
     fn witnesses(&self, now: Time, presences: &Presences, blocks: Span) -> (Vec<Arc<Advert>>, Vec<Span>) {
         let (slack, mut wanted) = (self.lag.slack(), vec![1; usize::from(blocks.end)]);
         let mut witnesses = Vec::new();
-        for (id, presence) in presences.present(now.saturating_sub(slack)) {
+        for (id, presence) in presences.present(now.saturating_sub(slack), |id| self.may_be_unread(now, id)) {
             let Some(advert) = self.membership.advert(id) else { continue };
             if !self.has_missed(now, id) && take(&mut wanted, presence.span.intersect(blocks)) {
                 witnesses.push((advert, presence));
@@ -356,7 +356,13 @@ impl View<'_> {
         let dial_lag =
             if self.detector.is_connected(now, id) { Duration::ZERO } else { self.lag.of_a_dial() };
         let usual = self.usual_answer() + dial_lag.max(self.lag.slack() / 4);
-        self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
+        self.detector.is_suspect(id)
+            || self.detector.owes_for(now, id) >= usual && !self.may_be_unread(now, id)
+    }
+
+    /// Whether a connected peer's answer may be among those that a late client has yet to read. Its lag can rise faster than any mean.
+    fn may_be_unread(&self, now: Time, id: NodeId) -> bool {
+        self.lag.is_busy() && self.detector.is_connected(now, id) && self.detector.may_be_unread(now, id)
     }
 }
 
@@ -393,6 +399,44 @@ mod tests {
         shared.detector.expect(at(0), id(1), None, None);
         shared.detector.on_answer(at(20), id(1), Some(at(0)));
         assert_eq!(deserted(&shared), []);
+    }
+
+    #[test]
+    fn nor_in_a_cut_for_one_on_its_own_side_that_has_not_had_its_time() {
+        let place = |x| Some(crate::Coordinates { point: [x, 0.0, 0.0], height: 10.0 });
+        let placed = |name, x| Advert { coordinates: place(x), ..holder(name, ALL) };
+        let mut shared = Shared::knowing((1..=8).map(|name| placed(name, 200.0)).chain([placed(9, 0.0)]));
+        shared.run_late();
+        (1..=8).for_each(|name| shared.detector.expect(at(0), id(name), place(200.0), None));
+        shared.detector.poll(at(4000));
+        shared.detector.expect(at(4000), id(10), place(0.0), None);
+        shared.detector.on_answer(at(4020), id(10), Some(at(4000)));
+        shared.detector.expect(at(4000), id(9), place(0.0), None);
+        let adverts = Vec::from_iter((1..=9).map(|name| shared.advert(name)));
+        let given_up =
+            |it: &Arc<Advert>| Holder { span: ALL, answer: Answer::Missed, coordinates: it.coordinates };
+        let holders = Vec::from_iter(adverts.iter().map(given_up));
+        let Shared { discovery, detector, lag, .. } = &shared;
+        let view = View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
+        let silent = |ms| view.late_verdict(at(ms), &[ALL], &Vec::from_iter(&adverts), &holders, true).silent;
+        assert_eq!([4550, 5000].map(silent), [vec![], vec![ALL]]);
+    }
+
+    #[test]
+    fn a_late_client_keeps_a_witness_until_it_has_read_an_answer_to_a_later_question() {
+        let mut shared = Shared::knowing([holder(1, ALL), holder(2, FRONT)]);
+        shared.run_late();
+        let mut ask = |name, asked, answered: Option<u64>| {
+            shared.detector.expect(at(asked), id(name), None, None);
+            answered.inspect(|&ms| _ = shared.detector.on_answer(at(ms), id(name), Some(at(asked))));
+        };
+        ask(1, 0, Some(20));
+        ask(2, 900, Some(2900));
+        ask(1, 1000, None);
+        shared.on_serving(at(20), id(1), ALL, at(0));
+        assert_eq!(witnesses(&shared, at(3000)).1, []);
+        shared.detector.on_answer(at(3000), id(2), Some(at(1100)));
+        assert_eq!(witnesses(&shared, at(3000)).1, [ALL]);
     }
 
     #[test]

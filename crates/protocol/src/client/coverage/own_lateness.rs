@@ -60,8 +60,8 @@ impl OwnLateness {
 }
 
 impl<'a> View<'a> {
-    /// What the discounted `holders` show. Others' misses do not stand for one that is connected: it costs nothing to ask, and in a cut
-    /// it is one of the few on the client's side.
+    /// What the discounted `holders` show. Others' misses do not stand for one that is connected, which costs nothing to ask. In a cut
+    /// most misses are the cut's, so each of the few holders on the client's side must miss for itself, with the client's lag allowed for.
     pub(super) fn late_verdict(
         &self,
         now: Time,
@@ -70,9 +70,16 @@ impl<'a> View<'a> {
         holders: &[Holder],
         in_a_hurry: bool,
     ) -> RollCall {
+        let (outage, own) = (self.detector.outage(now), self.membership.coordinates());
+        let is_cut = outage.is_cut() || holders.iter().any(|it| it.answer == Answer::CutOff);
         let may_answer = |(advert, holder): &(&&Arc<Advert>, &Holder)| {
-            !matches!(holder.answer, Answer::Missed | Answer::Unlikely)
-                && self.detector.is_connected(now, advert.contact.id)
+            let (id, is_near) =
+                (advert.contact.id, is_cut && outage.is_on_this_side(advert.coordinates, own));
+            match holder.answer {
+                Answer::Unlikely => false,
+                Answer::Missed => is_near && !self.has_missed(now, id),
+                _ => is_near || self.detector.is_connected(now, id),
+            }
         };
         let hopes = Vec::from_iter(adverts.iter().zip(holders).filter(may_answer).map(|it| it.1.span));
         let without_hope =
