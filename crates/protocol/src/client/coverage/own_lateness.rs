@@ -61,7 +61,7 @@ impl OwnLateness {
 
 impl<'a> View<'a> {
     /// What the discounted `holders` show. Others' misses do not stand for one that is connected, which costs nothing to ask. In a cut
-    /// most misses are the cut's, so each of the few holders on the client's side must miss for itself, with the client's lag allowed for.
+    /// most misses are the cut's, so while the client's dials are slow, each of the few holders on its side must miss for itself.
     pub(super) fn late_verdict(
         &self,
         now: Time,
@@ -71,7 +71,8 @@ impl<'a> View<'a> {
         in_a_hurry: bool,
     ) -> RollCall {
         let (outage, own) = (self.detector.outage(now), self.membership.coordinates());
-        let is_cut = outage.is_cut() || holders.iter().any(|it| it.answer == Answer::CutOff);
+        let is_cut = self.lag.slows_dials()
+            && (outage.is_cut() || holders.iter().any(|it| it.answer == Answer::CutOff));
         let may_answer = |(advert, holder): &(&&Arc<Advert>, &Holder)| {
             let (id, is_near) =
                 (advert.contact.id, is_cut && outage.is_on_this_side(advert.coordinates, own));
