@@ -31,7 +31,7 @@ pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
 use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
-pub use self::pin::Label;
+pub use self::pin::{Label, key_hash};
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
@@ -282,7 +282,7 @@ impl Swarm {
     }
 
     fn check_invitation(&self, model: &ModelInfo) -> Result<(), BadInput> {
-        if self.invited_to.is_none_or(|id| id == model.id) {
+        if self.invited_to.is_none_or(|id| id == model.lasting_id()) {
             return Ok(());
         }
         Err(BadInput(format!(
