@@ -406,7 +406,7 @@ mod tests {
         let place = |x| Some(crate::Coordinates { point: [x, 0.0, 0.0], height: 10.0 });
         let placed = |name, x| Advert { coordinates: place(x), ..holder(name, ALL) };
         let mut shared = Shared::knowing((1..=8).map(|name| placed(name, 200.0)).chain([placed(9, 0.0)]));
-        [0, 0, 0, 150].into_iter().for_each(|ms| shared.lag.observe(at(0), Duration::from_millis(ms)));
+        [0, 0, 0, 400].into_iter().for_each(|ms| shared.lag.observe(at(0), Duration::from_millis(ms)));
         (1..=8).for_each(|name| shared.detector.expect(at(0), id(name), place(200.0), None));
         shared.detector.poll(at(4000));
         shared.detector.expect(at(4000), id(10), place(0.0), None);
@@ -425,7 +425,7 @@ mod tests {
     #[test]
     fn a_late_client_keeps_a_witness_until_it_has_read_an_answer_to_a_later_question() {
         let mut shared = Shared::knowing([holder(1, ALL), holder(2, FRONT)]);
-        [0, 0, 0, 150].into_iter().for_each(|ms| shared.lag.observe(at(0), Duration::from_millis(ms)));
+        [0, 0, 0, 400].into_iter().for_each(|ms| shared.lag.observe(at(0), Duration::from_millis(ms)));
         let mut ask = |name, asked, answered: Option<u64>| {
             shared.detector.expect(at(asked), id(name), None, None);
             answered.inspect(|&ms| _ = shared.detector.on_answer(at(ms), id(name), Some(at(asked))));
