@@ -124,14 +124,16 @@ impl<'a> WitnessSearch<'a> {
             peers.iter().for_each(|&peer| choices.leave_out_blocks(peer, *blocks));
         }
         // Only a witness that is in trouble is weighed against others. Any change uses up a spare, and holds tokens up for a moment.
+        // Before the first token a queue is trouble only if it outlasts the route's, and the time that has been lost already.
+        let hops = context.replicas.iter().filter(|it| it.is_active());
+        let bearable_ms =
+            to_ms(NOTABLE_PAUSE + progress.waited) + hops.map(|it| it.delays.queue_ms()).fold(0.0, f32::max);
         choices.keep(|it| {
             let step_ms = shared.cost_model.predict(&it.advert, progress.length(), 0.0).step(it.span);
             context.replicas.is_witnessing(it)
-                && match self.search.situation.stage {
-                    Stage::Newcomer => {
-                        it.phase != Phase::Cached && it.delays.queue_ms() < to_ms(NOTABLE_PAUSE)
-                    }
-                    _ => it.is_warm(progress.released.position) && step_ms < progress.pace_ms,
+                && match progress.released.has_tokens {
+                    false => it.phase != Phase::Cached && it.delays.queue_ms() < bearable_ms,
+                    true => it.is_warm(progress.released.position) && step_ms < progress.pace_ms,
                 }
         });
         choices
