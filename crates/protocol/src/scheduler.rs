@@ -7,8 +7,8 @@
 //!
 //! Repairs are different, since all have the same time from their start. Those of ordinary length go in the order of their
 //! coming, so that a quote holds however many shorter replays follow. So do prefills of ordinary length, whose first tokens
-//! are due in 30 s, except that each client has only one turn in a round. Shorter prefills add up, so virtual time runs at the pace of all
-//! prefills' work together: none is passed by more than its own length, however many wait.
+//! are due in 30 s, except that each client has only one turn in a round. Shorter ones add up, so all but the long prefills count as one
+//! sharer of virtual time: a prompt is passed by about its own length, however many wait.
 
 use rustc_hash::FxHashSet;
 
@@ -91,7 +91,9 @@ impl<K: Copy + PartialEq> Scheduler<K> {
     /// Offers each job of a class its turn, in order. A job that has used up its expected cost goes to the back.
     pub fn serve(&mut self, class: Class, mut offer: impl FnMut(K) -> Turn) {
         let queue = &mut self.queues[class as usize];
-        let sharers = if class == Class::Prefill { 1.0 } else { queue.len() as f64 };
+        let pooled =
+            queue.iter().filter(|it| class == Class::Prefill && it.cost_ms <= *ORDINARY_PREFILL_MS.end());
+        let sharers = (queue.len() - pooled.skip(1).count()) as f64;
         let (mut has_room, mut overdrawn) = (true, Vec::new());
         queue.retain_mut(|job| {
             let (used_ms, is_done) = match if has_room { offer(job.key) } else { Turn::NoRoom } {
