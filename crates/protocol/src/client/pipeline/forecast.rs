@@ -7,8 +7,6 @@ const SLOWED: f32 = 1.5;
 pub(in crate::client) struct Forecast {
     /// The time that a token should take through the route.
     pub token_ms: f32,
-    /// How many tokens should come in that time.
-    pub tokens_per_trip: f32,
     /// The time that the last chain to be planned should take to catch up.
     pub catch_up_ms: f32,
     /// The time that the prompt should take, through the slowest route that it has had.
@@ -20,14 +18,8 @@ pub(in crate::client) struct Forecast {
 }
 
 impl Forecast {
-    pub const NONE: Forecast = Forecast {
-        token_ms: 0.0,
-        tokens_per_trip: 1.0,
-        catch_up_ms: 0.0,
-        prefill_ms: 0.0,
-        compute_ms: 0.0,
-        idle_token_ms: None,
-    };
+    pub const NONE: Forecast =
+        Forecast { token_ms: 0.0, catch_up_ms: 0.0, prefill_ms: 0.0, compute_ms: 0.0, idle_token_ms: None };
 
     /// Whether its peers are busy, or slower than they were.
     pub fn is_slowed(&self) -> bool {
