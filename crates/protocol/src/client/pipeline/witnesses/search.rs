@@ -7,7 +7,7 @@ use crate::client::pipeline::replan::{Decision, Search, Shortage, Stage};
 use crate::client::pipeline::replicas::Chosen;
 use crate::client::planner::Urgency;
 use crate::client::replica::{Phase, Replica};
-use crate::limits::NOTABLE_PAUSE;
+use crate::limits::{LONG_PREFILL, NOTABLE_PAUSE};
 use crate::routing::Path;
 use crate::time::to_ms;
 use crate::{NodeId, Role, Span, Time};
@@ -125,15 +125,19 @@ impl<'a> WitnessSearch<'a> {
         }
         // Only a witness that is in trouble is weighed against others. Any change uses up a spare, and holds tokens up for a moment.
         // Before the first token a queue is trouble only if it outlasts the route's, and the time that has been lost already.
+        // A long prompt has time to gain by a better witness, so its own are weighed all along.
+        let is_brief = |path| choices.planner().catch_up_ms(&path) < to_ms(LONG_PREFILL);
+        let is_starting = !progress.released.has_tokens
+            && choices.path_of(&context.replicas.witnesses).is_none_or(is_brief);
         let hops = context.replicas.iter().filter(|it| it.is_active());
-        let bearable_ms =
-            to_ms(NOTABLE_PAUSE + progress.waited) + hops.map(|it| it.delays.queue_ms()).fold(0.0, f32::max);
+        let lost_ms = to_ms(progress.waited) + hops.map(|it| it.delays.queue_ms()).fold(0.0, f32::max);
+        let bearable_ms = to_ms(NOTABLE_PAUSE) + if is_starting { lost_ms } else { 0.0 };
         choices.keep(|it| {
             let step_ms = shared.cost_model.predict(&it.advert, progress.length(), 0.0).step(it.span);
             context.replicas.is_witnessing(it)
-                && match progress.released.has_tokens {
-                    false => it.phase != Phase::Cached && it.delays.queue_ms() < bearable_ms,
-                    true => it.is_warm(progress.released.position) && step_ms < progress.pace_ms,
+                && match is_starting || self.search.situation.stage == Stage::Newcomer {
+                    true => it.phase != Phase::Cached && it.delays.queue_ms() < bearable_ms,
+                    false => it.is_warm(progress.released.position) && step_ms < progress.pace_ms,
                 }
         });
         choices
