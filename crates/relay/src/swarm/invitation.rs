@@ -47,7 +47,7 @@ impl Invitation {
     pub fn new(node: &NodeOptions, host: NodeId, mut sockets: Vec<SocketAddr>) -> Invitation {
         sockets.dedup();
         let trust = node.key.map_or(Trust::Node(host.0), |key| Trust::Key(key.to_bytes()));
-        Invitation { trust, model: node.model.info().id.to_le_bytes(), sockets }
+        Invitation { trust, model: node.model.info().lasting_id().to_le_bytes(), sockets }
     }
 
     /// The same for one member, and through `others` as well.
@@ -88,6 +88,10 @@ impl Invitation {
             Trust::Node(_) => None,
             Trust::Member(pass) => Some(SwarmKey::for_member(Pass::clone(pass))),
         }
+    }
+
+    pub fn is_on_loopback(&self) -> bool {
+        self.sockets.iter().all(|socket| socket.ip().is_loopback())
     }
 
     pub fn model_id(&self) -> u64 {
