@@ -129,23 +129,10 @@ impl Server {
             Some(id),
         );
         let queue_ms = self.batcher.ahead_ms(self.conditions(), replica).max(uplink_ms).max(downlink_ms);
-        let queue_ms = queue_ms.max(self.unheld_queue_ms(now, replica));
         let load = self.load();
         let replica = self.table.live.get_mut(&id).expect("just seen");
         let downlink_percent = replica.ration_client(&self.out.downlink);
         self.out.outbox.reply(now, replica.client, replica.status(now, queue_ms, downlink_percent, load));
-    }
-
-    /// The queue that a prompt will join when its rows come, if no place is held for it. Promises lapse where queues are long, so a peer that
-    /// said nothing of that would seem idle just when it is busiest.
-    fn unheld_queue_ms(&self, now: Time, replica: &Replica) -> f32 {
-        let ReplicaSpec { role, class, demand, .. } = replica.spec;
-        let is_to_come =
-            role == Role::Active && class == Class::Prefill && replica.inputs.end() < demand.length;
-        if replica.lease.is_live() || !is_to_come {
-            return 0.0;
-        }
-        self.applicant(now, replica.client, replica.open.span, class, demand, replica.begun).queue_ms
     }
 
     /// Admits a standby that is called on, or a replica whose lease has ended.
