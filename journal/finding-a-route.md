@@ -26,6 +26,19 @@ Routes are of all sessions, and the rest of the scored ones.
 Mending the estimate alone leaves the tail, since half of all answers are still worse than the median. A least gain applies only while the whole chain stands, so one refusal sets all hops free.
 The last is the shortest, and holds then too. A hop that refuses, falls silent or would make the token late is left as before, and a review can still move the session later.
 
+## In a crowd and in a herd
+
+Both worlds are a sixth of the main job in one region, unverified and without drafts, on seeds 1 to 3. The crowd is 900 more sessions for a minute. In the herd 300 sessions lose their two busiest peers, and then twelve at random.
+
+| | broken promises | refused | first token p99, s |
+| --- | --- | --- | --- |
+| crowd, before | 0, 0, 1 | 58%, 49%, 58% | 13.5, 18.3, 19.6 |
+| with the discount alone | 0, 0, 0 | 59%, 53%, 55% | 16.1, 17.3, 18.1 |
+| herd, before | 0, 0, 31 | 0, 0, 7% | 5.0, 3.8, 12.8 |
+| with the discount alone | 0, 0, 38 | 0, 0, 7% | 5.0, 3.8, 11.8 |
+
+The herd's third seed has long waits either way. Their rise was not traced.
+
 ## What is left
 
 About a tenth of the routes take just over 3 s. That is probably the time-out of a dial to a frozen peer, which was not traced.
