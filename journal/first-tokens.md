@@ -23,12 +23,12 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 - **Longer prompts starved on the rigs.** There even 1,024 rows take under a second, so all prompts counted as short, and went by fair queueing. Virtual time was divided among all jobs, most of which had no rows yet, so the shortest
   always went first. One of 256 rows, or 0.1 s of work, stood behind 4 s of others for 10 s, until it counted as a repair. Those that passed it were quoted no queue, and so kept coming.
 - **Witnesses were swapped for any quote over 0.3 s**, although they work beside hops with longer queues. Once the prefill had begun none counted as doing its part, so any could be hedged, which computed the prompt again.
-- **The rigs are full long before the swarm is**, and adverts are too old to show just when one has room. Newcomers were refused by 6, 17 and 42 peers at those percentiles, a third of them for a queue. A session gave up at 48 refusals as full,
+- **The rigs are full long before the swarm is**, and adverts are too old to show just when one has room. Newcomers were refused by 6, 17 and 42 peers at those percentiles, nearly a third of them only for the moment. A session gave up at 48 refusals as full,
   for hops and witnesses together. Nobody reached that in the third. The main job has three times as many rigs, so that is probably why it refused, which was not traced there.
 
 ## What each change gained
 
-*Ramp* and *rush* are a sixth of the main job in one region. 280 sessions begin there in 36 s, and 330 in 28 s, which is three and five times the main job's steady rate for each peer.
+*Ramp* and *rush* are a sixth of the main job in one region. 280 sessions begin there in 36 s, and 330 in 28 s, which is four and six times the main job's steady rate for each peer.
 
 | first token at 50%, 90%, 99%, s | ramp | rush | third, begun from 55 to 88 s |
 | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 | the discount, and no prompt starves | 1.8, 3.0, 4.7 | | |
 | **all three** | 1.8, 2.9, 5.1 | 4.6, 8.4, 11.8 | 2.8, 6.1, 8.8 |
 
-The median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The last two columns also had the forecast of drafts that is described below.
+The median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The rush also had the first change that is listed below, and the third the first two.
 A session now gives up after as many refusals as a block has holders, for each of its two chains, and 48 at least. That is 114 in the main job, and changes none of these worlds.
 
 ## Tried, and not kept
@@ -52,12 +52,12 @@ A session now gives up after as many refusals as a block has holders, for each o
 | It may fill the whole KV cache, and bears any queue | 12 against 13 |
 | No newcomer displaces an awaited turn, and a follow-up bears any queue | 19 against 13, and 6.7% refused |
 
-Those runs also kept a long prompt's witnesses, and most let a long prompt's turn come sooner. Both may have done harm there, so prompts of over 10 s are now treated as before.
+Those runs also kept a long prompt's witnesses, and most let a long prompt's turn come sooner. Both may have done harm there, so prompts of over 10 s are now treated much as before.
 
 ## What is left
 
 - **Honest prompts lapse.** A hop that has had no rows for about 6 s takes its promise for false, and loses its place in the queue. After two such clients a peer believes nobody for 15 s, so it reserves nothing and quotes no queue.
   The hop before knows that the rows are coming, and nobody asks it.
-- **In `agents-defaults` a late first token is mostly a witness's replay.** The hops are through in a few seconds, while 50,000 rows cross a cable uplink for 100 s. The peers with fibre are really full: about two fifths of a sample of refused follow-ups would have filled over 96% of a cache.
+- **In `agents-defaults` a late first token is mostly a witness's replay.** The hops are through in a few seconds, while 50,000 rows cross a cable uplink for 100 s. The peers with fibre are really full: nearly half of a sample of 31 refused follow-ups would have filled over 96% of a cache.
 - **"Full" is still a mark**, since [the estimate](when-a-swarm-is-full.md) broke promises in a crowd. No peer in these worlds refused because of the mark: the reserve was 7% to 11%, which is the largest holder's share.
 - [A `busy` after a repair](faulty-peers-tested.md) has not been reproduced.
