@@ -7,8 +7,7 @@
 //!
 //! Repairs are different, since all have the same time from their start. Those of ordinary length go in the order of their
 //! coming, so that a quote holds however many shorter replays follow. So do prefills of ordinary length, whose first tokens
-//! are due in 30 s, except that each client has only one turn in a round. Shorter ones add up, so all but the long prefills count as one
-//! sharer of virtual time: a prompt is passed by about its own length, however many wait.
+//! are due in 30 s, except that each client has only one turn in a round.
 
 use rustc_hash::FxHashSet;
 
@@ -91,10 +90,7 @@ impl<K: Copy + PartialEq> Scheduler<K> {
     /// Offers each job of a class its turn, in order. A job that has used up its expected cost goes to the back.
     pub fn serve(&mut self, class: Class, mut offer: impl FnMut(K) -> Turn) {
         let queue = &mut self.queues[class as usize];
-        let pooled =
-            queue.iter().filter(|it| class == Class::Prefill && it.cost_ms <= *ORDINARY_PREFILL_MS.end());
-        let sharers = (queue.len() - pooled.skip(1).count()) as f64;
-        let (mut has_room, mut overdrawn) = (true, Vec::new());
+        let (sharers, mut has_room, mut overdrawn) = (queue.len() as f64, true, Vec::new());
         queue.retain_mut(|job| {
             let (used_ms, is_done) = match if has_room { offer(job.key) } else { Turn::NoRoom } {
                 Turn::Used(ms) => (ms, false),
@@ -239,20 +235,6 @@ mod tests {
             finish_one(&mut scheduler) == 's'
         });
         assert_eq!(passed.count(), 18);
-    }
-
-    #[test]
-    fn a_prompt_is_passed_by_its_own_length_at_most_however_many_wait_for_their_rows() {
-        let mut scheduler = Scheduler::new();
-        (1..=30).for_each(|owner| scheduler.push(Class::Prefill, client(owner), 'w', 900.0));
-        scheduler.push(Class::Prefill, client(0), 'l', 100.0);
-        let passed = (100..200).take_while(|&owner| {
-            scheduler.push(Class::Prefill, client(owner), 's', 10.0);
-            let is_first = scheduler.jobs(Class::Prefill).next() == Some('s');
-            scheduler.serve(Class::Prefill, |name| if name == 's' { Turn::Done(10.0) } else { Turn::NoRoom });
-            is_first
-        });
-        assert_eq!(passed.count(), 9);
     }
 
     #[test]
