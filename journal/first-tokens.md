@@ -1,6 +1,7 @@
 # A slow first token stands in a fast peer's queue
 
-**Decision.** A prompt is passed by about its own length of other prompts, and no more. A newcomer keeps its witnesses unless their queues would delay its token, and asks more peers in a larger swarm before it gives up.
+**Decision.** A newcomer keeps its witnesses unless their queues would delay its token, and asks more peers in a larger swarm before it gives up.
+A bound on how far a prompt is passed gains more, but [is not in use](#why-prompts-may-still-starve).
 **The main job was not run with these**, so its targets of 12 s and 0.1% refused are not shown to be met.
 
 ## The problem
@@ -20,7 +21,7 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 | the wait for the witnesses after that | 0.2 | 1.0 | 2.4 |
 | **the first token** | 3.2 | 6.6 | 14.2 |
 
-- **Longer prompts starved on the rigs.** There even 1,024 rows take under a second, so all prompts counted as short, and went by fair queueing. Virtual time was divided among all jobs, most of which had no rows yet, so the shortest
+- **Longer prompts starve on the rigs.** There even 1,024 rows take under a second, so all prompts counted as short, and went by fair queueing. Virtual time was divided among all jobs, most of which had no rows yet, so the shortest
   always went first. One of 256 rows, or 0.1 s of work, stood behind 4 s of others for 10 s, until it counted as a repair. Those that passed it were quoted no queue, and so kept coming.
 - **Witnesses were swapped for any quote over 0.3 s**, although they work beside hops with longer queues. Once the prefill had begun none counted as doing its part, so any could be hedged, which computed the prompt again.
 - **The rigs are full long before the swarm is**, and adverts are too old to show just when one has room. Newcomers were refused by 6, 17 and 42 peers at those percentiles, nearly a third of them only for the moment. A session gave up at 48 refusals as full,
@@ -34,12 +35,18 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 | --- | --- | --- | --- |
 | as it was | 1.4, 2.8, 7.5 | | |
 | the search's discount | 1.4, 3.1, 7.2 | | 2.6, 5.4, 13.1 |
-| that, and witnesses are kept | 1.3, 2.7, 5.5 | 2.5, 8.8, 14.9 | |
+| **that, and witnesses are kept** | 1.3, 2.7, 5.5 | 2.5, 8.8, 14.9 | |
 | the discount, and no prompt starves | 1.8, 3.0, 4.7 | | |
-| **all three** | 1.8, 2.9, 5.1 | 4.6, 8.4, 11.8 | 2.8, 6.1, 8.8 |
+| all three | 1.8, 2.9, 5.1 | 4.6, 8.4, 11.8 | 2.8, 6.1, 8.8 |
 
-The median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The rush also had the first change that is listed below, and the third the first two.
+With the bound the median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The rush also had the first change that is listed below, and the third the first two.
 A session now gives up after as many refusals as a block has holders, for each of its two chains, and 48 at least. That is 114 in the main job, and changes none of these worlds.
+
+## Why prompts may still starve
+
+The bound counts all prefills of up to 10 s as one sharer of virtual time, in two lines of `scheduler.rs`. It is at 572f8b9e. In [the small crowd](finding-a-route.md#in-a-crowd-and-in-a-herd) its first tokens took 11.8, 13.0 and 16.8 s at the
+99th percentile, against 16.1, 17.3 and 18.1. But their medians rose from about 2 s to 3.5, and it broke 2, 0 and 0 promises where the discount alone broke none. And with it
+`a_cut_between_distant_peers_is_bridged_in_time_for_long_sessions_too` fails: a session is told `capacity` 3 s after the cut. That was not traced. It is the first thing to take up again.
 
 ## Tried, and not kept
 
@@ -52,7 +59,7 @@ A session now gives up after as many refusals as a block has holders, for each o
 | It may fill the whole KV cache, and bears any queue | 12 against 13 |
 | No newcomer displaces an awaited turn, and a follow-up bears any queue | 19 against 13, and 6.7% refused |
 
-Those runs also kept a long prompt's witnesses, and most let a long prompt's turn come sooner. Both may have done harm there, so prompts of over 10 s are now treated much as before.
+Those runs also kept a long prompt's witnesses, and most let a long prompt's turn come sooner. Both may have done harm there, so the witnesses of a prompt of over 10 s are weighed as before.
 
 ## What is left
 
