@@ -68,7 +68,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 649
+## Fixed: 651
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -649,6 +649,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On a busy machine, a replay beside steps went at a tenth of the link's speed](uplink-late-timers-throttle-a-replay.md)
 - [A client forgets the known answers, and so cannot tell a faulty newcomer from the honest holder](verifying-a-client-forgets-the-known-answers.md)
 - [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
+- [A convicted sole holder's wider hop vouched for the tokens that rested on it](verifying-a-convict-s-wider-hop-vouches-for-it.md)
 - [A peer that one session has convicted serves the client's others](verifying-a-convicted-peer-serves-other-sessions.md)
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
@@ -662,6 +663,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
 - [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
 - [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
+- [Near the end of a KV cache, a verified answer replayed over and over, or stood still for good](verifying-a-peer-has-no-rows-for-all-its-pieces.md)
 - [A quick answer never took back the witness that it had lost](verifying-a-quick-answer-never-regains-its-witness.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
 - [A sole holder that repeats its lies in one replay keeps a dispute open for good](verifying-a-repeated-lie-keeps-a-dispute-open.md)

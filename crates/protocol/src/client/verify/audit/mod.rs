@@ -120,7 +120,7 @@ impl Audit {
     }
 
     pub fn failed_at(&self, now: Time) -> Option<Time> {
-        self.is_in_dispute().then_some(now).or(self.repaired_at).max(self.unverified.changed_at)
+        self.is_in_dispute().then_some(now).or(self.repaired_at)
     }
 
     pub fn wait_reason(&self, shared: &Shared, pipeline: &Pipeline, length: u32) -> WaitReason {

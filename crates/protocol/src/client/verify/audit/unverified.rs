@@ -18,8 +18,6 @@ use crate::{Advert, NodeId, Span, Time};
 #[derive(Default)]
 pub(super) struct Unverified {
     pub sole: SoleHolders,
-    /// When a session under way last changed them.
-    pub changed_at: Option<Time>,
     /// Who stands by to take each one's place, and when that is next reviewed.
     pub heirs: SoleHolders,
     heirs_at: Time,
@@ -292,8 +290,6 @@ impl Audit {
             state.earlier =
                 SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
             sole.relieve(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
-            // Nothing has failed while the last one serves on.
-            state.changed_at = state.changed_at.max(sole.relieved().next().is_none().then_some(scene.now));
         }
         (state.sole, state.heirs, state.heirs_at) = (sole, SoleHolders::default(), scene.now);
         scene.pipeline.set_sole(scene.now, state.sole.clone(), state.deserted.clone());
