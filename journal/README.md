@@ -95,6 +95,7 @@ Read these first, in this order.
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
+| [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |

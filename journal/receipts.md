@@ -116,9 +116,6 @@ As real processes, 19 of 21 Python tests of verifying, steering, recording and d
   Two more, of `late_tokens.rs` and `holdups.rs`, expect a witness to send rows. `WITNESSES=1` runs the simulator's stories with witnesses too, and those are not yet held to it.
 - **A sole holder that changes its answers is no longer caught by itself.** Two chains through it used to differ when its fault began between their steps.
 - **Tokens come later after a loss.** Up to 31 that were held may still be confirmed, where two pipelines deliver five. An `unverified` notice may come as many tokens early.
-- **A sole holder with two hops keeps the rows of both.** In a KV cache that the answer nearly fills, the session may then replay over and over: 3 of 200 seeds with `--liars --where-possible --cache-ends --drafts`.
-  That cause is a guess from one trace.
 - **A machine that comes back with a new key is a new peer.** Its receipts from before and after can confirm a held token between them. That is [two peers that collude](bugs/k1c-two-peers-collude.md), with no address to tell by.
 - A witness of a request that records sends the client its recording too, which only its hashes need.
-- A convicted liar has been seen to be named again a few tokens into later sessions.
 - Ordinary sessions still settle their disputes with sides.
