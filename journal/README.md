@@ -129,7 +129,9 @@ Read these first, in this order.
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
-| [card-and-memory](card-and-memory.md) | the CPU has places in that ring too, if the user asks for both memories |
+| [card-and-memory](card-and-memory.md) | experts in memory, and then whole blocks, if the user asks for both memories |
+| [gpu-slabs](gpu-slabs.md) | one kernel for every other format, from the CPU's layout |
+| [gpu-gemma-and-qwen](gpu-gemma-and-qwen.md) | tables for each kind of attention, and recurrent states that stay on the CPU |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 
@@ -139,6 +141,7 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits; a model goes once its address answers with another |
 | [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
@@ -146,6 +149,7 @@ Read these first, in this order.
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
+| [spare-work](spare-work.md) | a peer ends a batch's sessions, youngest first, when that lets any other in |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [long-contexts](long-contexts.md) | copies that are ready; replicas that outlast refusals and turns; a price for thin uplinks |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
