@@ -70,8 +70,7 @@ impl SoleHolders {
             return peer.cache_positions;
         }
         let replicas = own + self.verified(peer.span.intersect(blocks)).len();
-        // With more it is likely to share some stretches with two others, and so not to be needed there.
-        longest_for_rows(peer, replicas.min(4))
+        longest_for_rows(peer, replicas)
     }
 
     /// Those of `blocks` that are verified.

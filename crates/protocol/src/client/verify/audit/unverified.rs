@@ -115,7 +115,9 @@ impl Audit {
             let in_parts = sole.iter().filter_map(|(peer, held)| {
                 let advert = shared.discovery.membership().advert(peer)?;
                 let positions = sole.room_on(advert, blocks);
-                (positions < advert.cache_positions).then_some(Ceiling { positions, blocks: held })
+                // A session that is too long only for its many pieces waits for other holders, as it would if one were full.
+                (positions < advert.cache_positions && wanted > advert.cache_positions / 2)
+                    .then_some(Ceiling { positions, blocks: held })
             });
             Some(in_parts.fold(most, Ord::min))
         };
