@@ -25,7 +25,7 @@ In half of the seeds with `--liars` alone, witnesses met a forger of receipts in
 
 ## The mends
 
-They were built in seven batches, so it is the trace of each seed that says which mend cured it. No gain was measured by itself but the one that is given.
+They were built in eight batches, so it is the trace of each seed that says which mend cured it. No gain was measured by itself but the one that is given.
 
 | fault | mend | seeds |
 | --- | --- | --- |
@@ -38,6 +38,8 @@ They were built in seven batches, so it is the trace of each seed that says whic
 | closed witnesses still kept their peers out of the next route, which so had the same pieces | only those that exist do | 1493, 4169 |
 | each witness that was asked for was shown, and then its refusal | they are shown once granted, and a dispute's further ones too | 20456, 1053, 5177 |
 | an outvoted peer that could not be spared replayed every 30 ms, and each dispute restarted the test that would have convicted it | the test is left to end, and a second try is a rematch | 199, 20397 |
+| witnesses were planned for a target that had just been closed, and bound the next | the target is dropped with its replicas | 6107 |
+| a sole holder's replicas were counted up to four, and it needed five | all count. Below half a KV cache the session then waits for other holders, and does not end | 2072, draws 61 and 66 |
 | a change of sole holders had a slow token called `repairing` | only a failure does | 5061, 7287 |
 | a target took a witness from a route that still worked | it stays a witness until the switch | in a story, the pause fell from 5.0 s to under 1 s |
 | the known-answer test is also set to bystanders, so a convict was named to later sessions | only a new conviction is news | found by reading |
