@@ -42,6 +42,8 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 With the bound the median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The rush also had the first change that is listed below, and the third the first two.
 A session now gives up after as many refusals as a block has holders, for each of its two chains, and 48 at least. That is 114 in the main job, and changes none of these worlds.
 
+`agents-defaults` is not mended. On seed 1 the code as it is breaks 14 promises, where it broke 16. But it refuses 4.2% and not 0.8%, and its first tokens take 118 s at the 99th percentile and not 73. With the discount alone that was 10, 3.2% and 77 s.
+
 ## Why prompts may still starve
 
 The bound counts all prefills of up to 10 s as one sharer of virtual time, in two lines of `scheduler.rs`. It is at 572f8b9e. In [the small crowd](finding-a-route.md#in-a-crowd-and-in-a-herd) its first tokens took 11.8, 13.0 and 16.8 s at the
