@@ -59,30 +59,41 @@ fn bits(floats: &[f32]) -> Vec<u32> {
     floats.iter().map(|float| float.to_bits()).collect()
 }
 
+/// The checkpoint and the position of the known issue below.
+const STRAY: (&str, usize) = ("deepseek-v4-fp4/folder", 255);
+
+/// At the recorded positions that `counts`.
+fn expect_logits(case: &Case, counts: impl Fn(usize) -> bool) {
+    let model = case.open(Kernels::best());
+    let (outputs, width) = (forward(&model, embed(&model, &case.tokens)), model.info().width);
+    let has_integers = model.shape().unwrap().kv_format == KvFormat::Integers;
+    let tolerance = if has_integers { TOLERANCE_IN_INTEGERS } else { TOLERANCE };
+    for (position, theirs) in case.logits.iter().filter(|(position, _)| counts(*position)) {
+        let ours = model.logits(&outputs[position * width..][..width]);
+        assert_eq!(ours.len(), theirs.len());
+        for (ours, theirs) in ours.iter().zip(theirs) {
+            assert!(
+                (ours - theirs).abs() < tolerance,
+                "{ours} against {theirs} at {position} of {:?}",
+                case.path
+            );
+        }
+    }
+}
+
 #[test]
 fn every_family_gives_the_logits_of_transformers_from_both_kinds_of_file() {
     for case in cases() {
-        let model = case.open(Kernels::best());
-        let (outputs, width) = (forward(&model, embed(&model, &case.tokens)), model.info().width);
-        let has_integers = model.shape().unwrap().kv_format == KvFormat::Integers;
-        for (position, theirs) in &case.logits {
-            let tolerance = match has_integers {
-                false => TOLERANCE,
-                // Its indexer chooses six pools, and here the rounding tips a near tie.
-                true if *position == 255 && case.path.ends_with("deepseek-v4-fp4/folder") => 0.15,
-                true => TOLERANCE_IN_INTEGERS,
-            };
-            let ours = model.logits(&outputs[position * width..][..width]);
-            assert_eq!(ours.len(), theirs.len());
-            for (ours, theirs) in ours.iter().zip(theirs) {
-                assert!(
-                    (ours - theirs).abs() < tolerance,
-                    "{ours} against {theirs} at {position} of {:?}",
-                    case.path
-                );
-            }
-        }
+        expect_logits(&case, |position| !case.path.ends_with(STRAY.0) || position != STRAY.1);
     }
+}
+
+// Known issue: journal/bugs/deepseek-v4-a-logit-strays-in-integers.md
+#[test]
+#[should_panic(expected = "at 255 of")]
+fn a_quantised_deepseek_v4_gives_the_logits_of_transformers_at_every_position() {
+    let case = cases().into_iter().find(|case| case.path.ends_with(STRAY.0)).unwrap();
+    expect_logits(&case, |position| position == STRAY.1);
 }
 
 /// Each block, with the length of the rows that it takes.
