@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 64
+## Open: 63
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -65,11 +65,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
-- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 651
+## Fixed: 655
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -151,6 +150,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Nothing checked that simulated tokens were not impossibly fast](ci-tokens-too-fast-unchecked.md)
 - [CI took over an hour](ci-took-over-an-hour.md)
 - [A long wait passed the gate if it was called `capacity`, even where nothing was short](ci-unfounded-waits-failed-nothing.md)
+- [An error names a file as INVITATION](cli-a-hash-is-blanked-as-an-invitation.md)
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
@@ -651,6 +651,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On a busy machine, a replay beside steps went at a tenth of the link's speed](uplink-late-timers-throttle-a-replay.md)
 - [A client forgets the known answers, and so cannot tell a faulty newcomer from the honest holder](verifying-a-client-forgets-the-known-answers.md)
 - [An answer that a new holder has contradicted ends normally](verifying-a-contradicted-answer-ends-normally.md)
+- [A convicted sole holder's wider hop vouched for the tokens that rested on it](verifying-a-convict-s-wider-hop-vouches-for-it.md)
 - [A peer that one session has convicted serves the client's others](verifying-a-convicted-peer-serves-other-sessions.md)
 - [A recruit that computes wrongly stops an answer that had run without it](verifying-a-convicted-recruit-stops-an-answer.md)
 - [A crowd of invented peers could make a client forget a missing second holder](verifying-a-crowd-hides-a-missing-holder.md)
@@ -664,6 +665,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An answer recruits a holder that it does not need, and stops if that is faulty](verifying-a-needless-recruit-stops-an-answer.md)
 - [After the client's own cut, a peer that has joined meanwhile is left unchecked](verifying-a-newcomer-survives-the-client-s-cut.md)
 - [A pause of one of two holders cuts a new answer short as if it were whole](verifying-a-pause-halves-a-newcomer-s-limit.md)
+- [Near the end of a KV cache, a verified answer replayed over and over, or stood still for good](verifying-a-peer-has-no-rows-for-all-its-pieces.md)
 - [A quick answer never took back the witness that it had lost](verifying-a-quick-answer-never-regains-its-witness.md)
 - [An answer that a sole holder has spoilt stalls, and never says why](verifying-a-reformed-sole-holder-stalls-an-answer.md)
 - [A sole holder that repeats its lies in one replay keeps a dispute open for good](verifying-a-repeated-lie-keeps-a-dispute-open.md)
@@ -690,6 +692,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [With three holders and several long answers, a loss still costs cold replays](verifying-one-spare-holder-falls-behind.md)
 - [One holder's word gets an honest one convicted](verifying-one-word-convicts-an-honest-holder.md)
 - [Spare peers do not move to a block that has lost its second holder](verifying-spare-peers-give-no-second-holder.md)
+- [A successor that is given three hops of one chain refuses one for good](verifying-three-hops-on-one-successor.md)
 - [Two liars at once can end a session whose tokens were right](verifying-two-liars-end-a-session.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
 - [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)

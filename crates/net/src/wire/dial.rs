@@ -294,7 +294,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "nothing watches")]
     fn a_question_that_waited_for_its_dial_is_watched_for_silence() {
-        let mut wire = Wire::new(Hello { model: None, listens: None, caller_port: None }, None);
+        let mut wire =
+            Wire::new(Hello { model: None, listens: None, caller_port: None, reads_coded: false }, None);
         let (node, connection) = (NodeId([1; 32]), ConnectionId::new_unchecked(1));
         let mut dial = Dial::new(Outbox::default(), Cause::Own);
         dial.push(None, Cause::Own, &Frame::Message(Message::Ping { stamp: 0, advert: None }), None).unwrap();

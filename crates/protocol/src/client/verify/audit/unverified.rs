@@ -18,8 +18,6 @@ use crate::{Advert, NodeId, Span, Time};
 #[derive(Default)]
 pub(super) struct Unverified {
     pub sole: SoleHolders,
-    /// When a session under way last changed them.
-    pub changed_at: Option<Time>,
     /// Who stands by to take each one's place, and when that is next reviewed.
     pub heirs: SoleHolders,
     heirs_at: Time,
@@ -117,7 +115,9 @@ impl Audit {
             let in_parts = sole.iter().filter_map(|(peer, held)| {
                 let advert = shared.discovery.membership().advert(peer)?;
                 let positions = sole.room_on(advert, blocks);
-                (positions < advert.cache_positions).then_some(Ceiling { positions, blocks: held })
+                // A session that is too long only for its many pieces waits for other holders, as it would if one were full.
+                (positions < advert.cache_positions && wanted > advert.cache_positions / 2)
+                    .then_some(Ceiling { positions, blocks: held })
             });
             Some(in_parts.fold(most, Ord::min))
         };
@@ -292,8 +292,6 @@ impl Audit {
             state.earlier =
                 SoleHolders::new(pipeline.blocks(), |block| state.sole.of(block).or(state.earlier.of(block)));
             sole.relieve(&state.sole, |peer| is_hop(peer) && !self.liars.contains_key(&peer));
-            // Nothing has failed while the last one serves on.
-            state.changed_at = state.changed_at.max(sole.relieved().next().is_none().then_some(scene.now));
         }
         (state.sole, state.heirs, state.heirs_at) = (sole, SoleHolders::default(), scene.now);
         scene.pipeline.set_sole(scene.now, state.sole.clone(), state.deserted.clone());
