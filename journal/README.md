@@ -29,6 +29,7 @@ Read these first, in this order.
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
 | [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled, so an indebted tap's copy reads the standby before it |
+| [bytes-a-token](bytes-a-token.md) | the roofline of bytes, and where the rest goes; no lever saves any without longer pauses |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [repair-tail](repair-tail.md) | what the slowest repairs wait for, and why replays are not striped |
