@@ -46,8 +46,10 @@ No disk can show that it is the latest. These two worlds look alike to Bob, who 
 2. Nothing has happened, and all others are off.
 
 Without a lease from the founder no design serves in the second and refuses in the first. We refuse. A peer greets all the nodes that it knows, and is *current* once the founder has answered,
-or a current node of its own member's, or, after all have had 2 s, two other members. One removed member can then not vouch for herself, and after a power cut any three members come back by themselves.
+or a current node with its own invitation, or, after all have had 2 s, two other members. One removed member can then not vouch for herself, and after a power cut any three members come back by themselves.
 A majority would be safer, but most volunteers are off most of the time. `--assume-current` is for two members who know better.
+
+At first any node of the same name could vouch. A trial of the documented cure for a leak showed the hole: the thief's void invitation vouched for the new one, and got sessions and weights.
 
 Until it is current a peer does not poll its compute, and gives no weights. So it shows as loading, and clients say that blocks have no holder.
 Refusing connections was the first idea. But then a peer cannot learn of a third member from the second, and takes itself for one that cannot be dialed.

@@ -1,7 +1,7 @@
 //! Whether a process that has been away knows of all removals.
 //!
 //! No disk can show that it is the latest, and the member who answers may be the very one who was removed. So a process greets
-//! all the nodes that it knows. It is *current* once the founder, or another of its own member's machines, has answered and
+//! all the nodes that it knows. It is *current* once the founder, or another machine with its own invitation, has answered and
 //! is current itself; or, when all have had their time, once two other members have answered.
 //!
 //! One that has run all along, but heard from no other member, may have been cut off or merely alone. It asks all again before it
@@ -17,6 +17,7 @@ use futures::future::{join, join_all, select};
 use libp2p::swarm::dial_opts::DialOpts;
 use tokio::time::{sleep, timeout};
 
+use super::papers::Certificate;
 use super::{MemberName, Members};
 use crate::about::ABOUT_PROTOCOL;
 use crate::address::multiaddr;
@@ -69,12 +70,15 @@ impl Freshness {
         }
     }
 
-    /// It has all the removals that a node of `name`'s has. Says whether that is news.
-    pub fn on_compared(&mut self, name: &MemberName, is_current: bool, own: &MemberName) -> bool {
-        if is_current && (name == own || *name == MemberName::founder()) {
+    /// It has all the removals that a node with the certificate `theirs` has. Says whether that is news.
+    pub fn on_compared(&mut self, theirs: &Certificate, is_current: bool, own: &Certificate) -> bool {
+        let name = &theirs.name;
+        // An earlier invitation of the same name may be the very one that has leaked.
+        let is_own = *name == own.name && theirs.invited_ms == own.invited_ms;
+        if is_current && (is_own || *name == MemberName::founder()) {
             return !std::mem::replace(&mut self.answers.is_vouched_for, true);
         }
-        name != own && !self.has_witnesses() && self.answers.witnesses.insert(name.clone())
+        *name != own.name && !self.has_witnesses() && self.answers.witnesses.insert(name.clone())
     }
 
     fn has_yet_to_ask(&self) -> bool {

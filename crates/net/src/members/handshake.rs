@@ -100,15 +100,15 @@ impl Visit {
             }
         }
 
-        let own = self.members.own_name();
+        let own = &self.card.certificate;
         let listener =
-            (certificate.name != *own).then_some(self.members).inspect(|members| members.on_heard());
+            (certificate.name != own.name).then_some(self.members).inspect(|members| members.on_heard());
         let mut state = self.members.lock();
         if state.removal_of(&certificate.name, certificate.invited_ms).is_some() {
             return Err(refusal("its member has been removed"));
         }
         if state.freshness.absences == self.absences
-            && state.freshness.on_compared(&certificate.name, is_current, own)
+            && state.freshness.on_compared(&certificate, is_current, own)
         {
             state.wake();
         }

@@ -203,3 +203,19 @@ async fn a_peer_that_has_heard_from_nobody_asks_before_it_serves_but_needs_no_an
     assert!(bob.quiet_rests.load(Relaxed) < 1000);
     until(bob, |state| state.freshness.is_current()).await;
 }
+
+#[tokio::test]
+async fn a_leaked_invitation_does_not_vouch_for_the_one_that_has_replaced_it() {
+    let ada = founder();
+    let thief = invite(ada, "bob");
+    thief.assume_current();
+    let thief_s = peer(thief, 0, &[]).await;
+    thief.until_asked().await;
+    assert!(thief.is_current());
+    ada.remove(name("bob"), 0).unwrap();
+
+    let bob = invite(ada, "bob");
+    assert!(is_let_in(SwarmKey::of(bob), &thief_s).await);
+    let _his = peer(bob, 0, &[&thief_s]).await;
+    assert!(!bob.may_serve());
+}
