@@ -47,6 +47,22 @@ They were built in eight batches, so it is the trace of each seed that says whic
 Two more came of traces of `agents-defaults`. A hedge that had begun was swapped for a new replica on the same peer, three times in 3 s, as only the old one had a quote. And a witness that ends at its hop's tap
 was priced as if that hop could not send its rows. With both, seed 1 had 12 long waits for 15, and 15 again on a later build: no gain that one run can show.
 
+## The fuzzer since
+
+No run gave a wrong token in a verified block. That is 15,450 runs, where 20,000 were meant, and 450 of them repeat an earlier build's seeds.
+
+| build | `relay lab fuzz` | seeds | other failures |
+| --- | --- | --- | --- |
+| with all the mends | `--forge receipts`, half with `--drafts` | 3,700 | 2 false `no_holder`: 101223, and 111276 with drafts |
+| | `--liars --drafts` | 1,950 | 2 false `repairing`: 121490 and 121550. 2 newcomers went first: 121279 and 121631 |
+| with all but the last | `--forge receipts --drafts`; `--liars` | 1,400 | 2 |
+| with all but the last three | `--liars --where-possible --cache-ends --drafts` | 400 | 2, of which 6107 has been mended since |
+| | the same without `--cache-ends` | 400 | 1, mended since. Two pipelines failed none of these |
+| | other modes with liars | 3,100 | 3, of which two pipelines share one |
+| earlier ones | modes with liars | 4,500 | 21, from which most of the mends came |
+
+The six failures of the last build were not traced, and two pipelines were not run on those seeds. No fresh seeds with `--cache-ends` were run on it.
+
 ## Wrong guesses
 
 - **Letting a peer keep 64 rows too many** before it evicts a running replica. The simulator holds peers to their bound, and rightly failed it.
@@ -60,3 +76,4 @@ was priced as if that hop could not send its rows. With both, seed 1 had 12 long
 - **`herd-defaults`, seed 2.** Two of the three peers that vanish hold the same blocks, so many sessions lose two of their three replicas there. The replays then queue for up to 25 s on 100 Mbit/s uplinks, and hedges add to those queues.
 - **`repairing` with no new route.** A dispute that is settled by computing the held tokens again is called a repair, and shows the user no other chain, which the check takes for a false notice. Seed 3249 of
   `--liars --real-transport --drafts` is one.
+- **Many routes where many lie at once.** Seed 4430 of the mode with `--cache-ends` has four liars, and shows ten routes in one wait. Seed 6161 shows nine, and was not traced.
