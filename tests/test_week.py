@@ -62,6 +62,20 @@ def test_a_founder_with_no_folder_frees_its_memory_and_finds_its_swarm_again(swa
     assert founder.child.wait() == 0
 
 
+def test_a_peer_that_finds_nobody_after_a_pause_waits_for_its_swarm(swarm):
+    first = swarm.keep(Process(f"serve --model {MODEL} --span 0 --listen {OWN_IP}:0"))
+    socket = f"{OWN_IP}:{first.address.split('/')[4]}"
+    peer = swarm.keep(Process(f"serve --join {socket} --span 2"))
+    peer.until("serving")
+    run("pause")
+    peer.until("paused")
+    first.kill()
+    run("resume")
+    until(lambda: "; trying again" in peer.stderr())
+    swarm.keep(Process(f"serve --model {MODEL} --span 0 --listen {socket}"))
+    peer.until("serving")
+
+
 @pytest.mark.parametrize("hours, event", [((5, 3600), "listening"), ((-3600, 5), "paused")])
 def test_it_begins_and_ends_at_its_hours_by_the_local_clock(monkeypatch, hours, event):
     monkeypatch.setitem(ENVIRONMENT, "TZ", "LOC-5")
@@ -141,3 +155,21 @@ def test_with_room_to_spare_a_left_model_goes_after_a_week(swarm, models, tmp_pa
     os.utime(tmp_path / f"cache/relay/models/{old.name}.left", (0, time.time() - 8 * 24 * 3600))
     swarm.keep(Process(f"serve --join {second.address} --weights {weights}"))
     until(lambda: not old.exists())
+
+
+class Deleted(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Deleted, reason="journal/bugs/weights-a-file-named-like-a-block-is-deleted.md")
+def test_a_user_s_file_that_is_named_like_a_block_outlasts_a_left_model(swarm, models, tmp_path):
+    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
+    volunteer(swarm, first, weights)
+    [old] = {part.parent for part in weights.glob("*/*")}
+    limit = f"--disk {size(weights) * 3 // 2}"
+    (old / "block-99").write_text("mine")
+    first.kill()
+    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
+    assert volunteer(swarm, second, weights, limit) == [0, 9]
+    if not (old / "block-99").exists():
+        raise Deleted

@@ -72,6 +72,11 @@ impl Code {
     }
 }
 
+/// Whether it is only that nobody has answered.
+pub fn is_unreachable(error: &anyhow::Error) -> bool {
+    matches!(error.chain().find_map(Code::of), Some(Code::Unreachable))
+}
+
 /// Tells the user what went wrong, and gives the exit code.
 pub fn report(error: &anyhow::Error, output: Output) -> u8 {
     let code = error.chain().find_map(Code::of).unwrap_or(Code::Failed);

@@ -47,7 +47,7 @@ use self::relayed::Relayed;
 pub use self::rest::Comeback;
 use self::rest::Rest;
 use crate::device::{DeviceFlag, Work};
-use crate::failure::BadInput;
+use crate::failure::{BadInput, is_unreachable};
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::lan::Lan;
@@ -151,7 +151,20 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<Option<Comeback>>
     // A bootstrap node takes next to nothing, and others count on it. `relay up` stops its peers itself.
     let is_exempt = args.die_with_parent || args.span == Some(0) && args.hours.is_empty();
     let rest = if is_exempt { Rest::default() } else { Rest::new(args.data.as_deref(), &args.hours) };
+    let has_rested = Comeback::is_inherited() || rest.reason().is_some();
     rest.wait(output).await?;
+    match serve(args, rest, output).await {
+        // Nobody is there to start it again.
+        Err(error) if has_rested && is_unreachable(&error) => {
+            output.warn(format_args!("{error:#}; trying again"));
+            tokio::time::sleep(rest::RETRY_AFTER).await;
+            Ok(Some(Comeback::inherit()))
+        }
+        result => result,
+    }
+}
+
+async fn serve(args: Args, rest: Rest, output: Output) -> anyhow::Result<Option<Comeback>> {
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut swarm = args.swarm.resolve_for(args.data.as_deref(), output).await?;

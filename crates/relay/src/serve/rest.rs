@@ -6,6 +6,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::time::Duration;
 use std::{env, io};
 
 use relay_net::{Identity, JoinAddress, PeerOptions};
@@ -18,6 +19,8 @@ use crate::pause::Switch;
 
 /// It has a secret, which only a process's owner can read there.
 const VARIABLE: &str = "RELAY_COMEBACK";
+/// How soon a peer that finds nobody after a rest tries again.
+pub const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// The default never rests.
 #[derive(Default)]
@@ -72,6 +75,10 @@ pub struct Comeback {
 }
 
 impl Comeback {
+    pub fn is_inherited() -> bool {
+        env::var_os(VARIABLE).is_some()
+    }
+
     /// That of the start before, or a new one.
     pub fn inherit() -> Comeback {
         let inherited = env::var(VARIABLE).ok().and_then(|json| serde_json::from_str(&json).ok());
