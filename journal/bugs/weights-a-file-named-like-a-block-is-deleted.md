@@ -1,6 +1,6 @@
 # A file that is named like a block goes with a left model
 
-**Status:** open (weights)
+**Status:** open (other)
 
 **Found by** a trial of `--disk` with other files in the folder of weights.
 
