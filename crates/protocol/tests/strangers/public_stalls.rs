@@ -73,3 +73,22 @@ fn it_does_so_in_time_however_the_other_goes_and_whenever_it_outgrows_the_small_
         assert!(answer.unverified[0].0 + prompt + 31 > 128, "{case}: the small holder could have checked it");
     }
 }
+
+// Known issue: journal/bugs/verifying-a-stalled-dispute-doubts-verified-tokens.md
+#[test]
+#[should_panic(expected = "it doubts verified tokens")]
+fn an_answer_whose_honest_holder_dies_in_a_dispute_ends_for_lack_of_a_holder() {
+    let (request, mut dies_at) = (request(40, 200).verifying(Verify::WherePossible), None);
+    let answer = ask_while(&mut with_liar(&[ALL], ALL), request.clone(), &[], |swarm, results, it| {
+        swarm.peers[1].is_faulty = results >= 5;
+        let is_dead = results >= 5 && swarm.now >= *dies_at.get_or_insert(swarm.now + Duration::from_secs(5));
+        !is_dead || ![it.from, it.to].contains(&node(10))
+    });
+    let (end, tokens) = answer.results.split_last().unwrap();
+    assert!(answer.unverified.is_empty() && Vec::from(right_results(&request)).starts_with(tokens));
+    assert_eq!(
+        end,
+        &SessionEvent::Failed(GenerateError::NoWitness { blocks: ALL }),
+        "it doubts verified tokens"
+    );
+}
