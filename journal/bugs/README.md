@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 64
+## Open: 63
 
 - [A first token can come after minutes, with no refusal](admission-a-first-token-after-minutes.md)
 - [A client that is silent for over 30 s loses its answers' room](admission-a-long-silent-client-loses-its-room.md)
@@ -64,12 +64,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A sound holder that contradicted a faulty one, now dead, is barred](verifying-a-dead-faulty-holder-bars-its-successor.md)
 - [A faulty visitor gets a block's only honest holder barred](verifying-a-faulty-visitor-bars-the-honest-holder.md)
 - [A very slow volunteer closes a swarm that worked](verifying-a-slow-second-holder-closes-the-swarm.md)
-- [An answer that ends in an undecided dispute says that its verified tokens may be wrong](verifying-a-stalled-dispute-doubts-verified-tokens.md)
 - [A stranger who joins a sole holder and refuses everything closes a public swarm](verifying-a-stranger-that-refuses-closes-the-swarm.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 655
+## Fixed: 656
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -677,6 +676,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [An answer that ends in an undecided dispute says that its verified tokens may be wrong](verifying-a-stalled-dispute-doubts-verified-tokens.md)
 - [A successor that contradicted an answer and left was forgotten](verifying-a-successor-s-receipts-come-too-late.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [A witness that reached only its client changed sources for ever](verifying-a-witness-changes-sources-and-gets-no-bridge.md)

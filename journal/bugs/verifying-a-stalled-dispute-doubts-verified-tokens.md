@@ -1,6 +1,6 @@
 # An answer that ends in an undecided dispute says that its verified tokens may be wrong
 
-**Status:** open (notices)
+**Status:** fixed
 
 **Found by** an independent test of [witnesses](../one-pipeline.md), on real processes.
 
@@ -9,8 +9,6 @@ Two pipelines said that verifying needs one more holder.
 
 **Cause.** A dispute that rests ends at the stall time-out with `Contradiction` (`Audit::gives_up_on_a_dispute`), whose words were written for tokens that nobody has confirmed.
 
-**Tried.** Nothing yet. An answer that has had tokens should end with the error of any other wait for a holder.
+**Fix.** An answer that has had tokens ends with the error of any other wait for a holder.
 
-**Test.** `an_answer_whose_honest_holder_dies_in_a_dispute_ends_for_lack_of_a_holder` in `crates/protocol/tests/strangers/public_stalls.rs`, expected to fail.
-
-**Known issue.** A verified answer that ends at its stall time-out, in a dispute with no third holder, may say that its delivered tokens may be wrong. Those of its verified blocks are right.
+**Test.** `an_answer_whose_honest_holder_dies_in_a_dispute_ends_for_lack_of_a_holder` in `crates/protocol/tests/strangers/public_stalls.rs`.

@@ -74,9 +74,7 @@ fn it_does_so_in_time_however_the_other_goes_and_whenever_it_outgrows_the_small_
     }
 }
 
-// Known issue: journal/bugs/verifying-a-stalled-dispute-doubts-verified-tokens.md
 #[test]
-#[should_panic(expected = "it doubts verified tokens")]
 fn an_answer_whose_honest_holder_dies_in_a_dispute_ends_for_lack_of_a_holder() {
     let (request, mut dies_at) = (request(40, 200).verifying(Verify::WherePossible), None);
     let answer = ask_while(&mut with_liar(&[ALL], ALL), request.clone(), &[], |swarm, results, it| {

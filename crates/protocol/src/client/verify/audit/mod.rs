@@ -26,7 +26,7 @@ use crate::client::pipeline::{Pipeline, Point, Verdict};
 use crate::client::progress::WaitReason;
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
-use crate::limits::{LATEST_REFUSAL, LEASE, NEWCOMER_PATIENCE, PARTITION_PERIOD};
+use crate::limits::{BUSY_RETRY, LATEST_REFUSAL, LEASE, NEWCOMER_PATIENCE, PARTITION_PERIOD};
 use crate::{GenerateError, NodeId, SessionEvent, Span, Time};
 
 pub(super) struct Audit {
@@ -313,7 +313,15 @@ impl Audit {
         let is_due = self.lacks_holders()
             && self.rematches.is_resting()
             && scene.progress.waited >= scene.progress.request.stall_timeout;
-        is_due.then_some(GenerateError::Contradiction { boundary: self.dispute.as_ref()?.blocks.end })
+        let blocks = self.dispute.as_ref().filter(|_| is_due)?.blocks;
+        // Tokens that two holders have confirmed are not in doubt.
+        Some(match scene.progress.released.has_tokens {
+            true => {
+                let busy = GenerateError::Busy { full: blocks, retry_after: BUSY_RETRY };
+                self.explain(scene.shared, scene.pipeline, busy)
+            }
+            false => GenerateError::Contradiction { boundary: blocks.end },
+        })
     }
 
     /// Whether a peer has been outvoted, and no token has been confirmed since.
