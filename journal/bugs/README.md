@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A file that is named like a block goes with a left model](weights-a-file-named-like-a-block-is-deleted.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 655
+## Fixed: 656
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -677,6 +677,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A third holder that is too small for an answer bars its fallback](verifying-a-small-third-holder-bars-the-fallback.md)
 - [A sole holder that has contradicted itself serves on](verifying-a-sole-holder-contradicts-itself.md)
 - [A sole holder that is stopped hands nothing over](verifying-a-sole-holder-hands-nothing-over.md)
+- [An answer that ends in an undecided dispute says that its verified tokens may be wrong](verifying-a-stalled-dispute-doubts-verified-tokens.md)
 - [A successor that contradicted an answer and left was forgotten](verifying-a-successor-s-receipts-come-too-late.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
 - [A witness that reached only its client changed sources for ever](verifying-a-witness-changes-sources-and-gets-no-bridge.md)
