@@ -25,7 +25,17 @@ Connections are kept through a cut on purpose, so a socket ends itself only on p
 A heal cannot look like that, since the next retransmission passes. Nor can a one-way cut, in which the other side only repeats itself.
 
 Without proof, a socket that is stuck on its first full segment only notes the address, and takes that back if the segment passes. The dial beside it, or the 8 s
-of `TCP_USER_TIMEOUT`, then gives the next connection. A cut that catches just that segment costs small segments for an hour. If 1,180 bytes are stuck too, 496 follow.
+of `TCP_USER_TIMEOUT`, then gives the next connection. Such a note lasts for a minute. If 1,180 bytes never pass either, 496 follow.
+
+## Telling it from loss
+
+The first version took heavy loss for proof, since that too fails two retransmissions while the other side is heard. On [machines whose tunnels dropped packets](ten-times.md) it gave 11,860 false verdicts, and 7,379 of them went on to 496 bytes.
+
+A narrow path never passes a large segment, and seldom loses a small one. So a socket counts the retransmissions that were followed by an acknowledgement of all that it had sent. If those are a tenth of its recent segments it concludes nothing,
+and takes back the note by which it was limited. Behind a link that drops most packets, one run each had 76 false verdicts before and 1 after. A socket with no loss in its past can still give one when loss sets in,
+and a path that is both narrow and that lossy is not found.
+
+A first try at showing the fault failed: 20 sessions behind a link that drops 40% at random gave no false verdict with either build.
 
 ## Results
 

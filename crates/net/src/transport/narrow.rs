@@ -2,7 +2,8 @@
 //!
 //! Handshakes and pings pass there, so each new connection looks healthy until its first full segment. Linux searches for the
 //! path's MTU only if its administrator asks, and cannot cut up a segment that it has queued. So a socket that is stuck notes the
-//! address, and the next connection with it, whichever side dials, writes in small pieces. See journal/narrow-paths.md.
+//! address, and the next connection with it, whichever side dials, writes in small pieces. Heavy loss makes sockets stick too, and
+//! small pieces would feed it, so a socket that loses packets of any size concludes nothing. See journal/narrow-paths.md.
 
 use std::io;
 use std::net::IpAddr;
@@ -25,10 +26,14 @@ use crate::settings::{SILENCE, SILENT_RETRANSMISSIONS};
 const SMALL_SEGMENTS: [usize; 2] = [1180, 496];
 /// Either machine may have moved by then. A connection keeps the segments that it has.
 const MEMORY: Duration = Duration::from_secs(3600);
+/// The same for a mere suspicion, which only has to outlast the socket that is stuck.
+const MEMORY_WITHOUT_PROOF: Duration = Duration::from_secs(60);
+/// A path is lossy if one segment in so many had to be sent again, and then came through.
+const LOSSY: u32 = 10;
 /// One more pushes out the oldest.
 const MOST_PATHS: usize = 1024;
 
-/// The largest segment for each narrow path, and when that was found. The latest is last.
+/// The largest segment for each narrow path, and until when that is believed. The latest is last.
 static NARROW: Mutex<Vec<(IpAddr, usize, Instant)>> = Mutex::new(Vec::new());
 
 fn narrow() -> MutexGuard<'static, Vec<(IpAddr, usize, Instant)>> {
@@ -36,13 +41,16 @@ fn narrow() -> MutexGuard<'static, Vec<(IpAddr, usize, Instant)>> {
 }
 
 fn largest_segment(remote: IpAddr) -> Option<usize> {
-    narrow().iter().find(|(to, _, at)| *to == remote && at.elapsed() < MEMORY).map(|&(_, bytes, _)| bytes)
+    narrow()
+        .iter()
+        .find(|(to, _, until)| *to == remote && Instant::now() < *until)
+        .map(|&(_, bytes, _)| bytes)
 }
 
-fn note(remote: IpAddr, largest_segment: Option<usize>) {
+fn note(remote: IpAddr, largest_segment: Option<usize>, memory: Duration) {
     let mut paths = narrow();
     paths.retain(|&(to, ..)| to != remote);
-    paths.extend(largest_segment.map(|bytes| (remote, bytes, Instant::now())));
+    paths.extend(largest_segment.map(|bytes| (remote, bytes, Instant::now() + memory)));
     if paths.len() > MOST_PATHS {
         paths.remove(0);
     }
@@ -92,7 +100,10 @@ impl Path {
             }
         };
         self.trial.on_written(written);
-        if self.timer.is_none() {
+        if self.timer.is_none() && self.trial.smaller_segment().is_some() {
+            // Nothing large was under way before this write.
+            let info = tcp_info(socket.as_raw_fd()).ok_or_else(io::Error::last_os_error)?;
+            self.trial.on_passed(Losses::of(&info));
             self.poll_stuck(cx, socket)?;
         }
         Poll::Ready(Ok(written))
@@ -121,10 +132,16 @@ impl Path {
                 sent: info.tcpi_bytes_sent,
                 received: info.tcpi_bytes_received,
                 retransmissions,
+                losses: Losses::of(&info),
             });
-            let is_suspected = verdict != Verdict::Sound;
-            if is_suspected != std::mem::replace(&mut self.is_suspected, is_suspected) {
-                note(self.remote, if is_suspected { Some(smaller) } else { self.limit });
+            let was_suspected = std::mem::replace(&mut self.is_suspected, verdict == Verdict::Suspect);
+            match verdict {
+                Verdict::Narrow => note(self.remote, Some(smaller), MEMORY),
+                Verdict::Suspect if !was_suspected => note(self.remote, Some(smaller), MEMORY_WITHOUT_PROOF),
+                Verdict::Sound if was_suspected => note(self.remote, self.limit, MEMORY_WITHOUT_PROOF),
+                // What an earlier socket concluded probably came of the loss too.
+                Verdict::Lossy if was_suspected || self.limit.is_some() => note(self.remote, None, MEMORY),
+                _ => {}
             }
             if verdict == Verdict::Narrow {
                 let remote = self.remote;
@@ -147,11 +164,27 @@ struct Look {
     received: u64,
     /// Of the first unacknowledged segment.
     retransmissions: u8,
+    losses: Losses,
+}
+
+/// How many segments a socket has sent, and how many of them again.
+#[derive(Clone, Copy, Default)]
+struct Losses {
+    segments: u32,
+    repeated: u32,
+}
+
+impl Losses {
+    fn of(info: &libc::tcp_info) -> Losses {
+        Losses { segments: info.tcpi_data_segs_out, repeated: info.tcpi_total_retrans }
+    }
 }
 
 #[derive(Debug, PartialEq)]
 enum Verdict {
     Sound,
+    /// It loses so many packets that a stuck one says nothing of its size.
+    Lossy,
     /// No full segment has ever passed, and one is stuck. It may be a cut, so the connection stays, and only the next is spared.
     Suspect,
     /// Small packets pass both ways, and a large one does not.
@@ -168,6 +201,11 @@ struct Trial {
     first_full: Option<u64>,
     has_passed: bool,
     last: Look,
+    /// What had been written at that look.
+    written_by_last: u64,
+    /// The losses as of the last time that they were judged.
+    losses: Losses,
+    is_lossy: bool,
     /// How often the stuck segment had been retransmitted when new data came in. In a cut none comes, and soon none in a one-way cut.
     heard_at: Option<u8>,
 }
@@ -184,15 +222,34 @@ impl Trial {
         smaller.filter(|&small| self.written > self.last.acknowledged + small as u64)
     }
 
+    /// Takes the socket's `losses` up to a time at which all that had been sent was to come through. None of those was for its size.
+    fn on_passed(&mut self, losses: Losses) {
+        let segments = losses.segments.saturating_sub(self.losses.segments);
+        let repeated = losses.repeated.saturating_sub(self.losses.repeated);
+        // A single one may be a probe for the tail of a burst.
+        let is_lossy = repeated > 1 && repeated >= segments / LOSSY;
+        if is_lossy || segments > 2 * LOSSY {
+            (self.losses, self.is_lossy) = (losses, is_lossy);
+        }
+    }
+
     fn judge(&mut self, look: Look) -> Verdict {
         let last = std::mem::replace(&mut self.last, look);
+        if look.acknowledged >= std::mem::replace(&mut self.written_by_last, self.written) {
+            self.on_passed(last.losses);
+        }
         self.has_passed |= self.first_full.is_some_and(|end| look.acknowledged >= end);
         if look.acknowledged > last.acknowledged || last.retransmissions == 0 {
             self.heard_at = None;
         } else if look.received > last.received {
             self.heard_at.get_or_insert(look.retransmissions);
         }
-        if self.smaller_segment().is_none() || look.retransmissions < SILENT_RETRANSMISSIONS {
+        if self.is_lossy {
+            return Verdict::Lossy;
+        }
+        // A path hardly shrinks twice.
+        let is_settled = self.has_passed && self.segment <= SMALL_SEGMENTS[0];
+        if is_settled || self.smaller_segment().is_none() || look.retransmissions < SILENT_RETRANSMISSIONS {
             return Verdict::Sound;
         }
         // After a cut the other side may be heard first. Then the next retransmission passes, and there is none after it.
@@ -214,7 +271,7 @@ mod tests {
         let mut trial = Trial { segment: 1448, ..Trial::default() };
         writes.iter().for_each(|&bytes| trial.on_written(bytes));
         looks.map(|(acknowledged, received, retransmissions)| {
-            trial.judge(Look { acknowledged, sent: 0, received, retransmissions })
+            trial.judge(Look { acknowledged, received, retransmissions, ..Look::default() })
         })
     }
 
@@ -223,6 +280,56 @@ mod tests {
         let looks = [(100, 0, 1), (100, 0, 2), (100, 0, 5), (4100, 0, 0)];
         assert_eq!(verdicts(&[100, 4000], looks), [Sound, Suspect, Suspect, Sound]);
         assert_eq!(verdicts(&[100, 900], [(100, 0, 1), (100, 9, 2), (100, 9, 5)]), [Sound, Sound, Sound]);
+    }
+
+    /// The verdict on a large write that is stuck while the other side is heard, and is repeated in full each time.
+    fn verdict_when_stuck(trial: &mut Trial) -> Verdict {
+        let (acknowledged, Losses { segments, repeated }) = (trial.written, trial.losses);
+        trial.on_written(14_480);
+        let verdicts = (1..=4).map(|nth: u8| {
+            let losses = Losses {
+                segments: segments + 10 + 10 * u32::from(nth),
+                repeated: repeated + 10 * u32::from(nth),
+            };
+            trial.judge(Look { acknowledged, sent: 0, received: nth.into(), retransmissions: nth, losses })
+        });
+        Vec::from_iter(verdicts).pop().unwrap()
+    }
+
+    #[test]
+    fn a_path_that_loses_many_small_packets_is_not_taken_for_narrow() {
+        let verdicts = [(6, 0), (6, 1), (6, 2), (500, 5), (500, 100)].map(|(segments, repeated)| {
+            let mut trial = Trial { segment: 1448, ..Trial::default() };
+            trial.on_passed(Losses { segments, repeated });
+            verdict_when_stuck(&mut trial)
+        });
+        assert_eq!(verdicts, [Narrow, Narrow, Lossy, Narrow, Lossy]);
+    }
+
+    #[test]
+    fn nor_is_one_whose_large_packets_have_passed_when_repeated_until_the_loss_has_ended() {
+        let mut trial = Trial { segment: 1448, ..Trial::default() };
+        let mut pass = |segments, repeated| {
+            trial.on_written(14_480);
+            let look = Look {
+                acknowledged: trial.written,
+                losses: Losses { segments, repeated },
+                ..Look::default()
+            };
+            trial.judge(look)
+        };
+        assert_eq!([pass(15, 5), pass(25, 5), pass(100, 5), pass(110, 5)], [Sound, Lossy, Lossy, Sound]);
+        assert_eq!(verdict_when_stuck(&mut trial), Narrow);
+    }
+
+    #[test]
+    fn small_segments_that_have_passed_are_not_made_smaller_still() {
+        let verdicts = [0, 1180].map(|passed| {
+            let mut trial = Trial { segment: SMALL_SEGMENTS[0], ..Trial::default() };
+            trial.on_written(passed);
+            verdict_when_stuck(&mut trial)
+        });
+        assert_eq!(verdicts, [Narrow, Sound]);
     }
 
     #[test]
