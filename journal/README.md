@@ -81,6 +81,7 @@ Read these first, in this order.
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
+| [ten-times](ten-times.md) | 2,100 peers on 30 machines collapsed while calm, as clients filled their own link with dials; 7,000 were not run |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
 | [coded-rows](coded-rows.md) | on a slow uplink the rows' exponents go through a Huffman code, which saves 19% and loses no bit |

@@ -114,9 +114,9 @@ Release builds on five of 32 virtual cores of a Xeon, whose other 27 were overlo
 | bridges, near holders and witnesses | 0, 0, 0 | 5.7, 4.2, 5.0 | 8.3, 7.1, 6.9 |
 | *that, beside a build: with no roll call after a heal; or without the plans among its own* | 0; 0 | 4.8; 5.7 | 8.9; 8.1 |
 | no unlikely holders after a heal | 0, 0, 0 | 4.9, 4.7, 4.9 | 7.8, 6.2, 7.5 |
-| **as chosen:** one token in a turn, and the rules for holes only while dials are slow | FINAL |
+| **as chosen:** one token in a turn, and the rules for holes only while dials are slow | **0, 0, 0** | **4.8, 5.2, 4.4** | **7.3, 7.5, 5.8** |
 
-Like runs differ by about a second, so only the first two steps show a gain by themselves. With one rival, the first row's build healed in 7.1 and 6.5 s.
+The last row was also built with all else that had landed by then. Like runs differ by about a second, so only the first two steps show a gain by themselves. With one rival, the first row's build healed in 7.1 and 6.5 s.
 
 **The false `no_holder`.** In the one that was logged, all four holders at home had been dialed 2.5 s before. The client's timers were 500 ms late, and their mean 85. The notice was due, so those dials counted as missed, and
 one that seemed later had been answered. Probably that was no dial: the detector takes a peer for unconnected after 40 s, and the connection may last for 60.
@@ -128,12 +128,17 @@ one that seemed later had been answered. Probably that was no dial: the detector
 | never: before any of this page; with its first half | 2 of 150; 4 of 150 |
 | for any late client | 8 of 40 |
 | if either of the last two timers was 125 ms late | 12 of 150 |
-| **if their mean was 190 ms late** | DRAWS |
+| **if their mean was 190 ms late** | 5 of 150 |
+
+`relay lab fuzz --late --seeds 0..3600` now fails 247, 259, 1328 and 3391, as 8abaa720 does, and 1941 and 2292. Those two are verified worlds, and came with witnesses, which were merged meanwhile: without these changes 1941 fails too,
+and 2292 fails in 4 of 100 further draws, against 5 with them.
 
 **What failed.** No roll call while swamped left a newcomer with `no_holder` for seconds after a hole had closed (seed 1026), and would put off the notice of a hole that begins at a heal.
 
 **What is left.**
 
+- **It was not enough on machines**, where the scarce thing was [packets, and not CPU](ten-times.md).
+- A higher threshold for `is_contended` was not tried. It needs a full machine to itself.
 - The margin is small. The last sessions are those with no tokens waiting, which need a whole trip through a rewired chain while the others' backlogs are read.
 - A hop is sent about seven specs in a heal, each after a repeat of the revocations that it owes. Each hanging dial holds two or three pings, and all are answered.
 - Plans and the roll call still go through the whole table. The roll call's worst loop is gone, and in the heal the whole protocol takes a fifth of the CPU.

@@ -34,6 +34,7 @@ def arguments():
     parser.add_argument("--real-links", action="store_true", help="activations have their full size, and no link is emulated")
     parser.add_argument("--client-cores", type=cores, metavar="N,N", help="for the clients of the region that is cut off, and no other process")
     parser.add_argument("--rivals", type=int, default=0, help="how many busy loops share those cores, from the cut on")
+    parser.add_argument("--packets-per-s", type=int, help="the most that the region's link carries outwards, from the cut on")
     parser.add_argument("more", nargs="*", help="after --, further arguments of `relay lab run`")
     args = parser.parse_intermixed_args()
     if args.rivals and not args.client_cores:
@@ -79,6 +80,8 @@ def run_hosts(args, internet):
         confine_clients(labs[regions.index(region)], args.client_cores)
     time.sleep(max(0, cut_at - time.time()))
     internet.cut(machines[region])
+    if args.packets_per_s:
+        internet.throttle(machines[region], args.packets_per_s)
     for _ in range(args.rivals):
         internet.processes.append(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
         os.sched_setaffinity(internet.processes[-1].pid, args.client_cores)
