@@ -90,7 +90,7 @@ Group A lost nothing in any run. But the simulator charges little for a plan, an
 | A refusal lowers a peer's believed room | only tests notice | `a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked` |
 | A break wipes out refusals of background work | only tests notice | `a_peer_that_had_no_room_for_a_standby_is_still_asked_for_a_repair` |
 | Rows from a peer put its deadline off | only tests notice | `an_answer_may_wait_behind_its_peer_s_rows_but_not_for_ever` |
-| At a heal a busy client dials only its hops, and what a hole's notice needs | [real cut](swamped-heals.md): heal +14% | `just_after_a_heal_a_late_client_dials_only_what_is_urgent`, `a_late_client_that_waits_for_silent_hops_leaves_their_standbys_alone` |
+| At a heal a busy client dials only its hops, and what a hole's notice needs | judged only [together with others](swamped-heals.md) | `just_after_a_heal_a_late_client_dials_only_what_is_urgent`, `a_late_client_that_waits_for_silent_hops_leaves_their_standbys_alone` |
 | A busy, stalled client sends standbys no specs | not judged | `a_busy_client_leaves_the_standbys_of_a_stalled_session_alone` |
 | A client budgets its questions | not judged | `routine_work_leaves_most_of_a_burst_to_what_is_urgent` |
 | Background rows leave the end of a gap unused | not judged | `background_rows_wait_for_the_next_gap_rather_than_go_a_few_at_a_time` |
