@@ -159,6 +159,13 @@ impl<'a> Choices<'a> {
         self.list = list.filter(|it| it.held.is_some() || !self.is_short_of_rows(it, hops)).collect();
     }
 
+    /// The same choices, but only those that lie within one of the `hops`.
+    pub fn within(&self, hops: &[Hop]) -> Choices<'a> {
+        let list = self.list.iter().filter(|it| hops.iter().any(|hop| hop.span.covers(it.span)));
+        let (list, outage) = (list.cloned().collect(), self.shared.detector.outage(self.now));
+        Choices { list, outage, unfit: self.unfit.clone(), ..*self }
+    }
+
     /// Takes away the first new witness on a `path` that was offered for several `hops`. False if there is none.
     pub fn leave_out_uncut(&mut self, path: &Path, hops: &[Hop]) -> bool {
         let is_uncut =

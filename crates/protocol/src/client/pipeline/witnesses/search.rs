@@ -160,6 +160,23 @@ impl<'a> WitnessSearch<'a> {
 
     /// The cheapest chain that leaves no peer on every way.
     fn best(&self, choices: &mut Choices<'_>, urgency: Urgency) -> Option<Path> {
+        let mut cut_alike = None;
+        self.cheapest_fit(choices, urgency, &mut cut_alike).or_else(|| {
+            // A witness across a hop's end joins two stretches, and may so have ruled out some blocks' only other holder.
+            let mut cut_alike = cut_alike?;
+            let best = self.cheapest_fit(&mut cut_alike, urgency, &mut None)?;
+            *choices = cut_alike;
+            Some(best)
+        })
+    }
+
+    /// Takes unfit witnesses away until the cheapest chain has none. Before the first, it notes the choices that are `cut_alike` with the hops.
+    fn cheapest_fit<'b>(
+        &self,
+        choices: &mut Choices<'b>,
+        urgency: Urgency,
+        cut_alike: &mut Option<Choices<'b>>,
+    ) -> Option<Path> {
         let replicas = self.search.context.replicas;
         loop {
             // Those that only fill in the background have no head start worth the name.
@@ -170,6 +187,7 @@ impl<'a> WitnessSearch<'a> {
             let current = current.filter(|it| self.unfit(choices, it).is_none());
             let best = choices.planner().chain(urgency, current.as_ref())?;
             let Some(unfit) = self.unfit(choices, &best) else { return Some(best) };
+            cut_alike.get_or_insert_with(|| choices.within(self.hops));
             if !choices.leave_out_uncut(&best, self.hops) {
                 choices.leave_out_blocks(unfit.peer, unfit.span);
             }
