@@ -81,8 +81,9 @@ impl Client {
             surveys: Vec::new(),
             listings: Vec::new(),
         };
+        let span = tracing::Span::current();
         tokio::spawn(async move {
-            poll_fn(|cx| task.poll(cx)).await;
+            poll_fn(|cx| span.in_scope(|| task.poll(cx))).await;
             drop(runs);
         });
         Ok(Client {

@@ -52,7 +52,15 @@ pub fn node_main() -> Result<(), Error> {
                 }
                 _ = terminate.recv(), if host.served.is_some() => host.served().peer.leave(),
                 _ = seconds.tick() => {
-                    reporter.flush(host.stage.take_lateness());
+                    let lateness = host.stage.take_lateness();
+                    if *relay_net::census::IS_ON {
+                        let who = host.served.as_ref().map_or("clients", |_| "peer");
+                        let at = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+                        let late = lateness.quantile_ms(0.99);
+                        let line = format!("census {at:.3} {who} {} late.p99={late} {}\n", std::process::id(), relay_net::census::take());
+                        std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).ok();
+                    }
+                    reporter.flush(lateness);
                     host.count_hops(&reporter).await;
                 }
             }

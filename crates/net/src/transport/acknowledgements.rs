@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
@@ -78,7 +78,8 @@ pub struct NewSockets(Arc<Mutex<FxHashMap<SocketAddr, Vec<NewSocket>>>>);
 
 struct NewSocket {
     descriptor: Descriptor,
-    has_shaken_hands: bool,
+    /// Since when it has been shaking hands. `None` once that is over.
+    connected_at: Option<Instant>,
 }
 
 impl NewSockets {
@@ -90,11 +91,12 @@ impl NewSockets {
         }
         let sockets = all.entry(remote).or_default();
         sockets.retain(|other| other.is_open() && !other.descriptor.0.ptr_eq(&descriptor.0));
-        sockets.push(NewSocket { descriptor, has_shaken_hands });
+        sockets.push(NewSocket { descriptor, connected_at: (!has_shaken_hands).then(Instant::now) });
     }
 
-    pub(super) fn is_shaking_hands(&self, remote: SocketAddr) -> bool {
-        self.lock().get(&remote).into_iter().flatten().any(|it| it.is_open() && !it.has_shaken_hands)
+    /// When the oldest handshake with `remote` began that is still under way.
+    pub(super) fn shaking_hands_since(&self, remote: SocketAddr) -> Option<Instant> {
+        self.lock().get(&remote)?.iter().filter(|it| it.is_open()).filter_map(|it| it.connected_at).min()
     }
 
     /// The socket of the connection to `remote` that has just been established.
@@ -102,7 +104,7 @@ impl NewSockets {
         let mut all = self.lock();
         let mut sockets = all.remove(&remote).unwrap_or_default();
         let first =
-            sockets.iter().position(|it| it.is_open() && it.has_shaken_hands).map(|at| sockets.remove(at));
+            sockets.iter().position(|it| it.is_open() && it.connected_at.is_none()).map(|at| sockets.remove(at));
         all.extend((!sockets.is_empty()).then_some((remote, sockets)));
         first.map(|socket| socket.descriptor).unwrap_or_default()
     }

@@ -15,7 +15,7 @@ use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportErr
 use libp2p::{Multiaddr, PeerId, Transport};
 
 use super::NewSockets;
-use super::staggered::or_again;
+use super::staggered::{or_again, within};
 use super::turns::in_turn;
 use crate::address::socket_of;
 use crate::{Edge, open_files};
@@ -41,6 +41,7 @@ pub struct Direct {
     pub connections: Arc<Mutex<Connections>>,
     pub new_sockets: NewSockets,
     pub own_port: OwnPort,
+    pub dial_timeout: std::time::Duration,
     pub edge: Option<Arc<dyn Edge>>,
     /// The oldest first. Sending on one cuts its dial short.
     pub dials: VecDeque<oneshot::Sender<()>>,
@@ -121,16 +122,20 @@ impl Transport for Direct {
             let first = dial_from(PortUse::New)?;
             or_again(first, move || dial_from(PortUse::New).ok(), (self.new_sockets.clone(), socket)).boxed()
         };
-        let dial = self.make_room_for(in_turn(dial).boxed());
-        let Some(edge) = &self.edge else { return Ok(dial) };
-        // The real handshake runs during the wait, so that its cost is not added to it.
-        Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())
+        let mut dial = self.make_room_for(in_turn(dial).boxed());
+        if let Some(edge) = &self.edge {
+            // The real handshake runs during the wait, so that its cost is not added to it.
+            dial = futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed();
+        }
+        Ok(within(self.dial_timeout, dial, (self.new_sockets.clone(), socket)).boxed())
     }
 
     fn poll(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
-        Pin::new(&mut *lock(&self.connections)).poll(cx)
+        let event = Pin::new(&mut *lock(&self.connections)).poll(cx);
+        let limited = |upgrade| tokio::time::timeout(self.dial_timeout, upgrade).map(|outcome| outcome?).boxed();
+        event.map(|event| event.map_upgrade(limited))
     }
 }

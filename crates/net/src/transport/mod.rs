@@ -115,19 +115,21 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         }
     };
     let own_port = OwnPort::default();
-    let connections = Direct {
+    let direct = Direct {
         connections: Arc::new(connections.into()),
         new_sockets: new_sockets.clone(),
         own_port: own_port.clone(),
+        dial_timeout,
         edge,
         dials: Default::default(),
-    }
-    .or_transport(circuits)
-    .map(|either, _| either.into_inner());
+    };
+    let connections = direct
+        .or_transport(TransportTimeout::new(circuits, dial_timeout))
+        .map(|either, _| either.into_inner())
+        .boxed();
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
-    let connections = TransportTimeout::new(connections, dial_timeout).boxed();
     Swarm::new(connections, behaviour(CircuitParts { own, relay, own_port, new_sockets }), own, config)
 }
 

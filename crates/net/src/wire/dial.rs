@@ -164,6 +164,16 @@ impl Wire {
         }
     }
 
+    pub fn class(&self, node: NodeId) -> &'static str {
+        match self.dialing.get(&node).map(|it| (it.urgency, it.began.elapsed().as_secs() >= 3)) {
+            Some((Urgency::Hop, true)) => "hop_old", Some((Urgency::Hop, _)) => "hop",
+            Some((Urgency::Question, true)) => "question_old", Some((Urgency::Question, _)) => "question",
+            Some((Urgency::Search, _)) => "search",
+            None if self.open.contains_key(&node) => "beside",
+            None => "kad",
+        }
+    }
+
     pub fn waits_for(&self, node: NodeId) -> bool {
         self.dialing.contains_key(&node) || self.is_sought_beside(node)
     }

@@ -133,8 +133,11 @@ impl Wire {
     ) -> bool {
         let cause = Cause::of(&message, asker);
         let (kind, weight) = (message.kind(), self.edge.as_ref().map(|edge| edge.weigh(&message)));
+        let name = crate::census::name(&message);
+        crate::census::add("sent", name, 1);
         let frame = Frame::Message(message);
         let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) else {
+            crate::census::add("dial", name, u64::from(address.is_some() && !self.dialing.contains_key(&to)));
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");

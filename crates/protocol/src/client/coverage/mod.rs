@@ -228,7 +228,7 @@ impl View<'_> {
     fn witnesses(&self, now: Time, presences: &Presences, blocks: Span) -> (Vec<Arc<Advert>>, Vec<Span>) {
         let (slack, mut wanted) = (self.lag.slack(), vec![1; usize::from(blocks.end)]);
         let mut witnesses = Vec::new();
-        for (id, presence) in presences.present(now.saturating_sub(slack)) {
+        for (id, presence) in presences.present(now.saturating_sub(slack), |id| self.may_be_unread(now, id)) {
             let Some(advert) = self.membership.advert(id) else { continue };
             if !self.has_missed(now, id) && take(&mut wanted, presence.span.intersect(blocks)) {
                 witnesses.push((advert, presence));
@@ -356,7 +356,12 @@ impl View<'_> {
         let dial_lag =
             if self.detector.is_connected(now, id) { Duration::ZERO } else { self.lag.of_a_dial() };
         let usual = self.usual_answer() + dial_lag.max(self.lag.slack() / 4);
-        self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
+        self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual && !self.may_be_unread(now, id)
+    }
+
+    /// Whether a connected peer's answer may be among those that a late client has yet to read. Its lag can rise faster than any mean.
+    fn may_be_unread(&self, now: Time, id: NodeId) -> bool {
+        !crate::x("NOUNREAD") && self.lag.is_busy() && self.detector.is_connected(now, id) && self.detector.may_be_unread(now, id)
     }
 }
 

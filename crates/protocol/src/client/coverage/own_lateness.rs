@@ -70,9 +70,15 @@ impl<'a> View<'a> {
         holders: &[Holder],
         in_a_hurry: bool,
     ) -> RollCall {
+        let (outage, own) = (self.detector.outage(now), self.membership.coordinates());
+        let is_cut = !crate::x("NOSIDE") && (outage.is_cut() || holders.iter().any(|it| it.answer == Answer::CutOff));
         let may_answer = |(advert, holder): &(&&Arc<Advert>, &Holder)| {
-            !matches!(holder.answer, Answer::Missed | Answer::Unlikely)
-                && self.detector.is_connected(now, advert.contact.id)
+            let (id, is_near) = (advert.contact.id, is_cut && outage.is_on_this_side(advert.coordinates, own));
+            match holder.answer {
+                Answer::Unlikely => false,
+                Answer::Missed => is_near && !self.has_missed(now, id),
+                _ => is_near || self.detector.is_connected(now, id),
+            }
         };
         let hopes = Vec::from_iter(adverts.iter().zip(holders).filter(may_answer).map(|it| it.1.span));
         let without_hope =

@@ -59,6 +59,11 @@ impl Pipeline {
         let link = Link { source: source.peer(), reader: reader.peer() };
         let silence = Duration::from_millis(status.source_silent_ms.into());
         let silence = silence_of_link(now, shared, [link.source, link.reader], silence);
+        // A late client is slow to suspect, and may hear the source no more than the reader does.
+        let is_heard = shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence));
+        if !silence.is_zero() && !is_heard && shared.lag.is_busy() && !crate::x("BRIDGE") {
+            return;
+        }
         let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
         let patience = (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts).max(dial(source, reader)));
         let is_cut =
@@ -69,7 +74,7 @@ impl Pipeline {
             || reader.is_witness()
                 && self.replicas.witness_before(reader).is_some_and(|it| it.id == source.id);
         let is_holdup = (is_in_route || reader.is_witness())
-            && shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence))
+            && is_heard
             && reader.overruns_ms(shared, progress.length(), progress.pace_ms).1
                 > self.replicas.longest_quote_ms();
         // An answer may wait behind a step's rows.

@@ -195,8 +195,10 @@ impl Flow {
             return None;
         }
         let has_drafts = progress.tokens.tip() > progress.length();
-        let is_eager =
-            is_overdue || has_drafts || self.ring.needs_client(progress.length()) || progress.window < WINDOW;
+        // A ring runs on in a cut, and all its tokens come at the heal. A late client spares itself a message for each.
+        let has_gone_round = !crate::x("NOROUND") && shared.lag.is_busy() && self.outputs.end() >= progress.length();
+        let is_needed = self.ring.needs_client(progress.length()) && !has_gone_round;
+        let is_eager = is_overdue || has_drafts || is_needed || progress.window < WINDOW;
         let mut wake = None;
         let fed = replicas.iter().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part());
         let fed: SmallVec<[_; 8]> =

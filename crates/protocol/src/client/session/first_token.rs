@@ -17,6 +17,7 @@ const PREFILLS_OF_A_LATE_START: u32 = 3;
 const SILENT_TIMEOUTS: u32 = 3;
 
 /// A session that has had no token yet.
+#[derive(Debug)]
 pub(super) struct Newcomer {
     pub reason: WaitReason,
     pub waited: Duration,
@@ -48,6 +49,7 @@ pub(super) struct Newcomer {
 pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let Newcomer { reason, waited, .. } = newcomer;
     let is_last_chance = waited >= LATEST_REFUSAL;
+    if is_last_chance && waited < END_OF_REFUSALS + Duration::from_secs(1) { tracing::debug!(?newcomer, "last chance"); }
     let patience = patience(newcomer.max_queue, newcomer.prefill).max(newcomer.opening);
     let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };

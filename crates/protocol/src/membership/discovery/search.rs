@@ -37,7 +37,7 @@ impl Search {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.wanted.and(self.last).map(|(_, at)| at + self.period())
+        self.wanted.map(|_| self.last.map_or(Time::ZERO, |(_, at)| at + self.period()))
     }
 
     fn period(&self) -> Duration {
