@@ -69,7 +69,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A file that is named like a block goes with a left model](weights-a-file-named-like-a-block-is-deleted.md)
 - [Weights that pass through a relay slow its sessions](weights-in-a-circuit-slow-sessions.md)
 
-## Fixed: 656
+## Fixed: 657
 
 - [A hole threw a long prefill away](a-hole-ends-a-long-prefill.md)
 - [A session that has caught a sole holder lying waits, while newer ones use that peer](a-session-outwaits-a-convicted-sole-holder.md)
@@ -680,6 +680,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [An answer that ends in an undecided dispute says that its verified tokens may be wrong](verifying-a-stalled-dispute-doubts-verified-tokens.md)
 - [A successor that contradicted an answer and left was forgotten](verifying-a-successor-s-receipts-come-too-late.md)
 - [A swarm whose peers came through tunnels on loopback was not verified](verifying-a-swarm-behind-tunnels-passes-for-local.md)
+- [After a migration, an answer waited four minutes for a witness that it could have had](verifying-a-witness-across-a-hop-s-end-rules-out-the-only-other-holder.md)
 - [A witness that reached only its client changed sources for ever](verifying-a-witness-changes-sources-and-gets-no-bridge.md)
 - [An answer that began on a sole holder is tied to one holder, whatever its room](verifying-an-answer-is-tied-to-one-holder.md)
 - [An answer learned late of the holder that could succeed its sole one](verifying-an-heir-is-found-late.md)
