@@ -24,9 +24,12 @@ fn notices_are_true_and_in_time_in_every_storm() {
 #[test]
 #[should_panic(expected = "a hole was not called no_holder")]
 fn a_client_that_is_short_of_cpu_always_tells_a_hole_within_five_seconds() {
-    // About one seed in two hundred shows it.
-    super::runs_of_seeds(include_str!("../worlds/hole-and-late-clients.toml"), 41..3001)
-        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+    // About one seed in two thousand shows it, so the one that last did comes first.
+    super::runs_of_seeds(
+        include_str!("../worlds/hole-and-late-clients.toml"),
+        [1882].into_iter().chain(41..3001),
+    )
+    .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
 
 // Known issue: journal/bugs/k14f-holes-on-the-worst-links.md

@@ -72,8 +72,8 @@ fn so_do_cuts_that_flap() {
 #[test]
 #[should_panic(expected = "a session waited too long")]
 fn a_client_that_is_short_of_cpu_replaces_a_dead_peer_in_time() {
-    // Few seeds show it.
-    runs_of_seeds(include_str!("worlds/late-clients.toml"), 1..1001)
+    // Few seeds show it, so those that last did come first.
+    runs_of_seeds(include_str!("worlds/late-clients.toml"), [823, 904].into_iter().chain(1..1001))
         .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
