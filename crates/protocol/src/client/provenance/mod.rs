@@ -49,11 +49,6 @@ pub(super) fn would_expose_route<L: Link>(all: &[L], reader: &L, source: &L) -> 
     is_exposure(reader, source) && hops.any(|hop| is_adrift_behind(all, hop, reader.place()))
 }
 
-/// Whether some replica would be disowned if `reader` were given a feeder now.
-pub(super) fn is_any_adrift_behind<L: Link>(all: &[L], reader: &L) -> bool {
-    all.iter().any(|it| is_adrift_behind(all, it.place(), reader.place()))
-}
-
 /// Notes that a `reader` is being told to read a new source, and whom that one's rows can reach from now on.
 pub(super) fn on_rewired<L: Link>(all: &mut [L], reader: u32, source: u32) {
     let Some((link, of_source)) = find(all, reader).zip(find(all, source)) else { return };
