@@ -28,7 +28,7 @@ Read these first, in this order.
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
-| [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled, so an indebted tap's copy reads the standby before it |
+| [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled; having them read the standby before them cost long contexts too much |
 | [bytes-a-token](bytes-a-token.md) | the roofline of bytes, and where the rest goes; no lever saves any without longer pauses |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
@@ -103,6 +103,7 @@ Read these first, in this order.
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
+| [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, and one run of three broke 77 promises |
 | [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |

@@ -1,6 +1,7 @@
 # A newcomer stops choosing
 
-**Decision.** The hops that a newcomer has asked get cheaper the longer it has searched: by half after 3 s.
+**Decision.** The hops that a newcomer has asked get cheaper the longer it has searched: by half after 3 s. That holds only for sessions with witnesses, since in unverified swarms it gained little, and
+[`agents` broke more with it](herd-pauses.md).
 
 ## The problem
 

@@ -2,7 +2,8 @@
 
 **Decision.** A newcomer keeps its witnesses unless their queues would delay its token, and asks more peers in a larger swarm before it gives up.
 A bound on how far a prompt is passed gains more, but [is not in use](#why-prompts-may-still-starve).
-**The main job was not run with these**, so its targets of 12 s and 0.1% refused are not shown to be met.
+**The main job still misses both of its targets**, of 12 s and 0.1% refused. On seed 1 it refuses 0.17%, where it refused 0.9%, and its first tokens take 20.0 s at the 99th percentile, where they took 16.8.
+Its pace went from 238 / 273 ms to 242 / 288, its `pause_p99` from 3.7 s to 5.0, and it has one long wait. That is one run of each, with [the witnesses' mends](witnesses-compared.md) in between too.
 
 ## The problem
 
@@ -40,7 +41,7 @@ These are its 350 sessions that began after 60 s, when the first 700 had all beg
 | all three | 1.8, 2.9, 5.1 | 4.6, 8.4, 11.8 | 2.8, 6.1, 8.8 |
 
 With the bound the median pays for the tail, and in a rush it nearly doubles. Keeping witnesses cut their plans from 6 to 2 a session at the 90th percentile. The rush also had the first change that is listed below, and the third the first two.
-A session now gives up after as many refusals as a block has holders, for each of its two chains, and 48 at least. That is 114 in the main job, and changes none of these worlds.
+A verified session now gives up after as many refusals as a block has holders, for each of its two chains, and 48 at least. That is 114 in the main job, and changes none of these worlds.
 
 `agents-defaults` is not mended. On seed 1 the code as it is breaks 14 promises, where it broke 16. But it refuses 4.2% and not 0.8%, and its first tokens take 118 s at the 99th percentile and not 73. With the discount alone that was 10, 3.2% and 77 s.
 

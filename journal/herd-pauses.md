@@ -1,6 +1,9 @@
 # A herd's long pauses are copies that never filled
 
-**Decision.** While a hop's uplink is in debt, the standby behind its tap reads the warm standby before it, if that one's uplink has room (`client/pipeline/tap_relief.rs`). Replays themselves are
+> This is not in the product: commit b4d770b6 has it. It raised the long waits of `agents`, seeds 1 to 3, from 2, 1 and 1 to 6, 0 and 2, and with [the search's discount](finding-a-route.md) to 9, 0 and 2, which fails the gate.
+> That was not traced. With both, the main job broke nothing on seeds 1 and 2, but its `pause_p99` was 3.0 and 3.3 s and its `pace_p99` 321 and 336 ms, which is no gain. With drafts they were 2.8 s and 241 ms.
+
+**Design.** While a hop's uplink is in debt, the standby behind its tap reads the warm standby before it, if that one's uplink has room (`client/pipeline/tap_relief.rs`). Replays themselves are
 as they were. This is for sessions without witnesses: a spare already has [two sources](witnesses.md).
 
 All is simulated with the real transport, and with replayed drafts except in the herd. *Third* is the main job's American west and Asia: 245 peers and 660 sessions, scored for 110 s. *Sixth* is one region, with 117 peers and 330 sessions.

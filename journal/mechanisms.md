@@ -123,7 +123,6 @@ Their worth was not measured here. The list is not complete: it leaves out most 
 | A current copy's rows go before all bulk | [uplink-budget](uplink-budget.md) | `only_a_copy_that_is_about_to_fall_behind_passes_a_replay` |
 | New chains avoid uplinks that owe copies | [uplink-budget](uplink-budget.md) | `a_new_chain_avoids_an_uplink_that_owes_copies_but_no_session_leaves_it_or_repairs_elsewhere_for_that` |
 | A hop that few hold whole has a tap | [copies](copies.md) | `both_standbys_of_a_hop_that_nobody_else_holds_whole_read_the_route` |
-| An indebted tap's copy reads the standby before it | [herd-pauses](herd-pauses.md) | `a_copy_leaves_an_indebted_tap_for_a_warm_standby_whose_uplink_has_room` |
 | Copies' holders are drawn by lot | [copies](copies.md) | `holders_get_copies_in_proportion_to_their_speed` |
 | A lost standby is replaced at once | [copies](copies.md) | `a_lost_standby_is_replaced_at_once_and_the_next_after_a_rest` |
 | A late peer refuses standbys | 5bf1c9a | `a_late_peer_puts_off_its_standbys_and_takes_no_more_but_still_repairs` |
