@@ -14,7 +14,7 @@ Read these first, in this order.
 5. **[Admit only what could be repaired](room-for-repairs.md).** A swarm refuses newcomers while it could not make up for the loss of a block's largest holder.
 6. **[Waiting must not make more work](storms.md).** Late clients asked more questions, and so became later. All their questions now draw on one budget.
 7. **[The DHT is enough, and gossip makes it fresher](dht-only.md).** There is no coordinator, and a swarm keeps its promises with gossip off.
-8. **[Two chains confirm each token](liars.md).** No one peer can change a verified answer, at twice the work.
+8. **[A witness confirms each hop](receipts.md).** No one peer can change a verified answer, at twice the work.
 9. **[A follow-up starts from its own client's KV cache](prefix-reuse.md).** No cache is looked up by its content, so nobody can poison or detect another's.
 10. **[The real protocol runs in virtual time](simulator.md).** Designs are chosen by simulating 700 peers, and a failure replays from its seed.
 
@@ -28,12 +28,18 @@ Read these first, in this order.
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
+| [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled; having them read the standby before them cost long contexts too much |
+| [bytes-a-token](bytes-a-token.md) | the roofline of bytes, and where the rest goes; no lever saves any without longer pauses |
 | [uplink-budget](uplink-budget.md) | one budget for each uplink, which admission, routes and drafts read; a current copy's rows go before all bulk |
 | [alarms](alarms.md) | peers tell clients of a silent neighbour; the longest pauses were far clients' deadlines, and not replays |
 | [repair-tail](repair-tail.md) | what the slowest repairs wait for, and why replays are not striped |
 | [outdated](outdated.md) | seven older ways to survive a loss, each taken out alone and put back |
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
+| [finding-a-route](finding-a-route.md) | a newcomer settles for the hops that it has asked, as old adverts always look better |
+| [first-tokens](first-tokens.md) | where a slow first token's time goes; longer prompts starve on fast peers; why a half-empty swarm refused |
+| [when-a-swarm-is-full](when-a-swarm-is-full.md) | an estimate from what repairs need, which broke promises in a crowd and is not used |
+| [refusals](refusals.md) | refusals that say why and until when, which are not used |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
 | [stalls](stalls.md) | proving the swarm whole, and not a hole; notices in slow worlds |
 | [heal](heal.md) | after a cut, sessions go back to their old chains; newcomers wait; real machines still fail |
@@ -75,14 +81,16 @@ Read these first, in this order.
 | [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [standing-delays](standing-delays.md) | a peer that answers every question late counts as stuck, so sessions do not keep going back to it |
+| [ten-times](ten-times.md) | 2,100 peers collapsed on 30 machines, and kept their promises on 80; 7,000 peers on 240 were exact, and slow to heal |
+| [full-links](full-links.md) | clients that share a full link pace their dials and rest between their turns, so that they count as late |
 | [three-times](three-times.md) | 2,100 peers on 35 machines, with lost power and a cut; plans, not dials, swamped the clients beyond it |
-| [ten-times](ten-times.md) | 2,100 peers on 30 machines collapsed while calm, as clients filled their own link with dials; 7,000 were not run |
 | [cold-memory](cold-memory.md) | freed blocks are reused first, and small ones lie in huge pages; measuring variants within one swarm |
+| [coded-rows](coded-rows.md) | on a slow uplink the rows' exponents go through a Huffman code, which saves 19% and loses no bit |
 | [row-cpu](row-cpu.md) | AES-GCM where both CPUs have it, and rows packed on vectors; copies mattered little |
 | [wire-growth](wire-growth.md) | nodes skip what they do not know, and sessions route by features; hashes of 128 bits |
 | [connections](connections.md) | a client soon hangs up on the peers that it has only tried |
 | [waiting-for-a-core](waiting-for-a-core.md) | a peer times its batches by the worker's clock, since lag that passed for speed made sessions migrate and peers move |
-| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: a queue for dials halves the heal; not yet in the product |
+| [swamped-heals](swamped-heals.md) | clients that are short of CPU in a region's cut: one queue for dials, fewer of them, and a costly bootstrap of Kademlia |
 | [late-proofs](late-proofs.md) | a client that is short of CPU counts a missed dial towards a hole only once a later dial has been answered |
 
 ## Strangers
@@ -95,6 +103,10 @@ Read these first, in this order.
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
+| [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
+| [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |
+| [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, but one seed broke 77 promises, and later 270 |
+| [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
@@ -115,6 +127,7 @@ Read these first, in this order.
 | [row-sizes](row-sizes.md) | each boundary has a shape of its own: several streams, token ids and an indexer's picks |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [integer-attention](integer-attention.md) | quantised models attend with keys of 12 bits and values of 8, so that tensor cores give the CPU's bits |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
 | [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
@@ -127,6 +140,9 @@ Read these first, in this order.
 | [gpu-latent-attention](gpu-latent-attention.md) | DeepSeek, Kimi, GLM and MiniMax use the GPU's kernels, made more general |
 | [vulkan](vulkan.md) | a second driver, one source for most kernels, and a probe of each driver's floats |
 | [several-gpus](several-gpus.md) | one peer on all of a machine's GPUs, with a ring of places for blocks |
+| [card-and-memory](card-and-memory.md) | experts in memory, and then whole blocks, if the user asks for both memories |
+| [gpu-slabs](gpu-slabs.md) | one kernel for every other format, from the CPU's layout |
+| [gpu-gemma-and-qwen](gpu-gemma-and-qwen.md) | tables for each kind of attention, and recurrent states that stay on the CPU |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 
@@ -136,12 +152,16 @@ Read these first, in this order.
 | --- | --- |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits; a model goes once its address answers with another |
+| [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
+| [promises-collective](promises-collective.md) | removals, pauses and upgrades in a swarm of 50, and what 950f130b stored, checked from outside |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [stored-responses](stored-responses.md) | responses share chunks that are cut by content, and keys share the room |
 | [fair-turns](fair-turns.md) | keys take turns at the gateway, and batches take what is left |
+| [spare-work](spare-work.md) | a peer ends a batch's sessions, youngest first, when that lets any other in |
 | [coding-agents](coding-agents.md) | what Claude Code, Codex and OpenCode count as life; late tools and pictures; a retry after a hang-up |
 | [long-contexts](long-contexts.md) | copies that are ready; replicas that outlast refusals and turns; a price for thin uplinks |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
@@ -160,23 +180,28 @@ Read these first, in this order.
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR for steps |
 | [simulator-speed](simulator-speed.md) | where a simulation's time goes; a native build saves 8%, and little else does |
 | [processes](processes.md) | the lab's runs with real processes |
+| [hashed-processes](hashed-processes.md) | processes may compute the hashed model, which spares only the lab |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [gate](gate.md) | one gate: the medians of every score, and redraws against a base |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
 | [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
+| [style-anchors](style-anchors.md) | the projects that our style comes from, and what not to copy from them |
 | [landing](landing.md) | a queue that halves its way to a culprit; the tests on real clocks get cores of their own |
 
 ## Records
 
 | | holds |
 | --- | --- |
+| [targets](targets.md) | each target that was set after 950f130b, beside its last figure, and what stands in the way |
 | [audit](audit.md) | the promises, checked from outside |
+| [promises](promises.md) | how often each promise to sessions was tried and broken at the defaults, `busy` and `capacity` too |
 | [new-families-under-faults](new-families-under-faults.md) | the recurrent cache and the newest families, tried with faults and with other settings |
 | [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
 | [main-job-runs](main-job-runs.md) | the main job, commit by commit, under the second control plane |
+| [benchmarks-until-950f130b](benchmarks-until-950f130b.md) | why the gate writes the manual's tables, and the figures that those replaced |
 | [early-changes](early-changes.md) | the changes and fixes from before each bug had a file |
 
 ## The first control plane

@@ -44,3 +44,16 @@ the reader random walks through each grammar. The hard parts remain libraries: l
 
 We first spelt out the tags of thoughts wherever they came, so a stray `</think>` in an answer reached the user. With no grammar, control tokens
 after the thoughts are now dropped like any other. Under a grammar they must stay, because it has counted their letters.
+
+## Corner cases
+
+- Where a marker such as `<tool_call>` or `</think>` is a token of its own, only that token counts. Spelt in other tokens, as in a quotation, it is text.
+- Under `tool_choice: "none"` no call can begin. A model that has no marker of its own for calls is also asked for words, in a last system message.
+- If the template does not list the tools, as DeepSeek's do not, the gateway lists them in the system message.
+- No message, call or function is left out. Where a template would drop or refuse one, the gateway lays the conversation out in another way: it joins system messages or
+  makes them the user's, joins the assistant's messages or adds an empty one, gives each call a turn, lists the tools itself, or writes calls as text. If nothing helps, the request is refused.
+- A turn's results are shown in the order of its calls, which they name by id or else by tool. One that would still pass for another call's, as when an earlier call has no result, begins with `[result of NAME(ARGUMENTS)]`.
+- Arguments in the history that are no JSON object, as after a call that was cut short, are shown to the model as `{"invalid_arguments": TEXT}`.
+- Where arguments are written in tags, a string has no quotes. A text such as `7` or `null` is read as JSON if that follows the schema, and else as a string. `None`, `True` and `False`
+  count as JSON if the template writes them, and so do lists and objects such as `['a', None]`. If a parameter may be a list or an object, or a string that begins like one, only the validator checks what it holds.
+- A turn may end without closing its thoughts. Valid calls at that end are returned as calls. Under a schema or a forced call it cannot, and a call's opening ends the thoughts instead.

@@ -32,3 +32,9 @@ It now takes two rivals for each block, and a known answer for each.
 | after an hour | a volunteer who restarts a block's only holder could not reopen the swarm |
 | at the first test that it passes, set regularly | a fault that comes and goes would get back into sessions that have sound holders |
 | **at the first that it passes, set only while some session lacks holders or room** | chosen |
+
+## A dispute that nobody can decide
+
+When a hop and its witness differ and there is no third holder, the same peers compute again at once, and then after 4, 16 and every 60 s, or as soon as their test answers agree again. The stall time-out ends that.
+While a session lacks a second holder, others are still admitted: refusing them would not give it one. Only its own client's
+verified ones are held back, since they would take that holder when it comes.

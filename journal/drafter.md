@@ -44,7 +44,22 @@ and the session rescales confidences by its real hits.
 
 ## The real pair
 
-[docs/DRAFTS.md](../docs/DRAFTS.md#what-a-small-model-gains) has the table: 2.5 times as fast at the median, where the aim was 2 and the target 2.7. The three runs' medians were 195.5, 190.6 and 187.4 ms
+SmolLM2-1.7B in bfloat16 ran on three real peers, with 135M as the drafter. The peers and the client were all 80 ms apart, each on 8 cores of one AMD EPYC. They answered twelve
+prompts that nothing was tuned on, at temperature 0.8, with 60 tokens each (`scripts/measure-drafts.py --tokens 60`). Each figure is the median of three runs, and every digest was the same with drafts and without.
+
+| two prompts each | ms a token, without drafts | with them | times as fast | tokens a trip |
+| --- | --- | --- | --- | --- |
+| prose | 193, 191 | 93, 84 | 2.1, 2.3 | 3.0, 3.2 |
+| chat | 191, 196 | 75, 101 | 2.5, 1.9 | 3.8, 2.7 |
+| summaries | 187, 188 | 77, 94 | 2.4, 2.0 | 3.5, 2.7 |
+| JSON | 192, 189 | 59, 79 | 3.3, 2.4 | 6.0, 3.5 |
+| writing code | 185, 191 | 69, 74 | 2.7, 2.6 | 4.6, 4.0 |
+| editing code | 191, 190 | 30, 62 | 6.4, 3.1 | 20, 5.5 |
+| the median | 191 | 77 | **2.5** | 3.6 |
+
+The peers computed about 1.7 rows for each token, and the first token came no later. Where peers are short of compute, and not far apart, drafts gain less.
+
+That is 2.5 times as fast at the median, where the aim was 2 and the target 2.7. The three runs' medians were 195.5, 190.6 and 187.4 ms
 without drafts, and 77.0, 76.7 and 77.1 with them. All nodes together took 1.5 times the CPU.
 
 A trip yields 3.6 tokens, but it then takes about 275 ms in place of 190, of which 120 are distance. We have not split the other 85 ms between the making of drafts, one after
@@ -55,3 +70,24 @@ The first try had all four nodes on the same three busy cores, where the peers c
 The script now gives each node cores of its own.
 
 Not measured: lookup through real processes, answers longer than 60 tokens, many sessions on one drafter, and any other pair of models.
+
+## Beside the release 950f130b, verified and not
+
+The same pair, 80 ms apart, with release builds in turn on 32 virtual cores of an AMD EPYC with AVX2. Each node had **four** cores, and the verified swarm six peers. A run has one prompt of each kind, with 40 tokens. These are all the runs.
+
+```sh
+taskset -c 0-15 scripts/measure-drafts.py --model large --draft none --draft small --tokens 40 --every 2 --seed 14500    # and 14521, 14542
+taskset -c 0-27 scripts/measure-drafts.py --model large --draft none --draft small --tokens 40 --every 2 --seed 14500 --verify
+```
+
+| the median prompt | build | ms a token, without drafts | with them | times as fast |
+| --- | --- | --- | --- | --- |
+| unverified | 950f130b | 215, 222, 221 | 92, 96, 100 | 2.44, 2.29, 2.32 |
+| | 2ab4da6b | 218, 220, 223 | 92, 94, 107 | 2.38, 2.41, 2.38 |
+| verified | 950f130b | 233, 231, 236 | 125, 114, 121 | 1.94, 2.05, 1.90 |
+| | 2ab4da6b | 249, 239, 234 | **115, 108, 107** | 2.18, 2.25, 2.14 |
+
+Each seed's digests were the same for both builds, verified and not, with drafts and without. The least gain of any prompt was 1.5 times for 2ab4da6b, and 1.4 for the release.
+
+Unverified, nothing has changed. Verified drafts are 5% to 12% quicker on each seed, and most for edits, whose drafts nearly all hit: 55, 92 and 64 ms against 83, 108 and 97.
+The host took 33 s and 64 s of CPU during 2ab4da6b's first and last turns.

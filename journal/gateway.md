@@ -62,3 +62,14 @@ Five planted bugs each failed a test: no bound on the send buffer, no holding ba
 character, `[DONE]` after a failure, and buttons outside `up`.
 
 The page at 700 peers is tested with a made-up picture, not with 700 processes.
+
+## How the budgets are divided
+
+| what | at most |
+| --- | --- |
+| the tokenizer, in two child processes | to load, 1.5 GB and 30 s. For a text of up to 256 KiB, 360 MB more; for a longer one, 100 MB and 1 kB for each token that is allowed. 2 s of CPU, and 10 s for each MB |
+| running grammars, in five child processes | 300 MB each, besides an index of the vocabulary. In four of them a compilation or a step has 250 ms of CPU. A request that needs more, or fills one, moves to the fifth |
+| the children that run templates, try schemas and validate answers | fifteen, with 64 MB each. Two at a time may have their whole limit, which for a schema is 200 MB. Others that need it wait |
+| requests that are being parsed and tokenized | one of over 128 KiB, two smaller ones with tools or a format, and four others. The rest wait. One whose template needs over 4 s of CPU gives up its place, and starts again in a further one that only such requests wait for |
+| memory for all answers that are not streamed, beyond 128 KiB each | 128 MiB, and 256 MiB more for one of them at a time. From 64 MiB, new ones that could need over 128 KiB are refused as `busy`. A running one that finds no room waits. If none can go on, finished ones that have not been read within 120 s are broken off |
+| the same for all streams | as much again, by the same rules. A token counts 128 bytes where the answer is kept for its end: in Anthropic's API, Ollama's and `/v1/responses`, and under a schema. Elsewhere it counts 24, until its choice ends. While one waits for room, those whose callers have kept them waiting for 120 s in all are broken off |

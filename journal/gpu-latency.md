@@ -58,5 +58,10 @@ In the emulator the known answers now take about 30% longer.
 ## Open
 
 - The tilings are tuned on an H200 alone. An RTX card has less bandwidth for each multiprocessor, so `streamed` may gain little there. Latency is no shorter there, so the first two gains should carry over.
-- Long prompts are still bound by attention, at 31% of the card's peak in floats. DeepSeek's long contexts gain little.
+- Long prompts were still bound by attention, until [that went to integers](integer-attention.md).
 - Vulkan has none of these kernels.
+
+## On the card
+
+The kernels as they landed (c3f05599) later ran on an H200 too: the crate's tests, 64 small checkpoints and all seven real shapes gave the CPU's bits. A row took 108 (8B), 272 (70B), 96 (Qwen3-30B),
+145 (Qwen3-235B), 145 (gpt-oss) and 314 (DeepSeek-V3). With `shallow`, 32 sessions took 253, 644, 743 and 1,077 in the last four, where the prototype took 305, 722, 1,019 and 1,161.

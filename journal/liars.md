@@ -39,7 +39,7 @@ The gain is against a stranger who arranges it, and [without gossip](bugs/placem
 
 A block becomes unverified 4 s after a crash, and a session must resume within 10 s, so even one block comes too late. And whoever has that memory gets the same by running `relay serve --blocks` as the second holder, which also serves others.
 
-**Private swarms verify in spare room.** [Verifying costs](../docs/VERIFIED.md#what-it-costs) 11% more time for a token, 33% more for the first, and 2.1 times the traffic and 2.2 times the KV cache. So a swarm has spare room only while it is under 45% full.
+**Private swarms verify in spare room.** Verifying by two chains cost 11% more time for a token, 33% more for the first, and 2.1 times the traffic and 2.2 times the KV cache. So a swarm has spare room only while it is under 45% full.
 A member who lies can fill it with sessions of its own, and so chooses when nobody checks. That leaves a guard against faulty machines, which the test at loading and `--verify` already give, at a cost to every idle swarm of friends.
 
 ## Suspicions that were no wrong answers

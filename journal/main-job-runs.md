@@ -79,3 +79,26 @@ As 700 processes on 32 cores, with `--settle-s 30 --set tail_s=60`, on seeds 960
 
 On the first seed both commits said `no_holder` falsely, twice each, and c8d6efc5 refused too many sessions. On the second, one of its sessions waited 10.5 s after a peer had slowed down and
 then vanished. Those were not traced. Pace and CPU differ by less between the commits than between the seeds.
+
+## Beside the release 950f130b
+
+As 700 processes on 32 virtual cores of an AMD EPYC with AVX2, unverified, with release builds in turn. These are all the runs, and no seed had been used before.
+
+```sh
+relay lab run scenarios/lanternfish.toml --out run --settle-s 30 --set tail_s=60 --set seed=14401 --json
+```
+
+| seed | build | broken promises | pace p50 / p99, ms | pause p99 / longest, s | first token p99, s | CPU a token, ms | timers late, p99, ms | memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 14401 | 950f130b | **14** | 388 / 462 | 6.8 / 10.1 | 7.2 | 6.51 | 46 | 50 |
+| | 0fb31b92 | 0 | 324 / 359 | 2.8 / 4.1 | 4.5 | 5.65 | 19 | 48 |
+| 14402 | 950f130b | 0 | 323 / 364 | 3.9 / 6.3 | 6.1 | 5.69 | 17 | 50 |
+| | 0fb31b92 | 0 | 347 / **427** | **5.0** / 7.6 | 7.1 | 5.95 | 25 | 47 |
+| 14403 | 950f130b | 0 | 318 / 364 | 3.7 / 4.7 | 5.9 | 5.70 | 19 | 54 |
+| | 0fb31b92 | 0 | 318 / 350 | 3.0 / 4.0 | 7.9 | 5.72 | 19 | 51 |
+
+0fb31b92 broke nothing and refused nobody. **It is no cheaper and no faster**: its median CPU is 5.72 ms against 5.70, where the aim was 4.5, and on one seed it missed the aim of 3 s for `pause_p99`.
+The cores were 94% to 99% busy, so by the lab's rule no pace counts.
+
+The release's first run is no fair baseline, since the host took 207 s of CPU from it, and 7 to 37 s from the others. Its 14 were eleven false `no_holder`, two waits of 10.0 and 10.1 s, and five refusals for lack of CPU, which count as one.
+Those that were listed all came 4 to 11 s after the three busiest peers had vanished.

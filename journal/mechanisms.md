@@ -64,7 +64,7 @@ Group A lost nothing in any run. But the simulator charges little for a plan, an
 | A replica that answers but is stuck is blamed | 9 failing seeds, against 0 to 4 | `only_work_that_is_far_slower_than_predicted_overruns` |
 | Newcomers are on probation while many clients are silent | cut: 13 broken, against 0 | `a_newcomer_waits_for_a_moment_only_if_many_clients_are_silent` |
 | A quoted queue excuses a stuck replica | overload: 71 broken, against 52 | `an_announced_queue_is_nobody_s_fault` |
-| When one suspect returns, others are waited for | cut: heal +66% | `a_busy_client_makes_no_plan_while_its_peers_are_expected_back` |
+| When one suspect returns, others are waited for | cut: heal +66% | `while_peers_are_expected_back_even_a_busy_client_takes_a_warm_chain_but_begins_no_replay` |
 | Neighbours of several suspects are avoided | cut: stall +6% | `answers_from_between_two_cuts_do_not_hide_the_second` |
 | Prices and deadlines allow for slow start | slowest +3 to 5% | `a_replay_goes_to_a_nearer_peer_whose_window_opens_sooner`, `an_answer_may_wait_for_the_window_of_a_connection_that_carries_bulk` |
 | A standby is not filled until its partners are granted | bytes +2 to 8% | `a_standby_is_not_filled_until_those_that_it_needs_beside_it_are_granted` |
@@ -90,7 +90,7 @@ Group A lost nothing in any run. But the simulator charges little for a plan, an
 | A refusal lowers a peer's believed room | only tests notice | `a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked` |
 | A break wipes out refusals of background work | only tests notice | `a_peer_that_had_no_room_for_a_standby_is_still_asked_for_a_repair` |
 | Rows from a peer put its deadline off | only tests notice | `an_answer_may_wait_behind_its_peer_s_rows_but_not_for_ever` |
-| A busy client does not plan while suspects are expected back | not judged | `a_busy_client_makes_no_plan_while_its_peers_are_expected_back` |
+| At a heal a busy client dials only its hops, and what a hole's notice needs | judged only [together with others](swamped-heals.md) | `just_after_a_heal_a_late_client_dials_only_what_is_urgent`, `a_late_client_that_waits_for_silent_hops_leaves_their_standbys_alone` |
 | A busy, stalled client sends standbys no specs | not judged | `a_busy_client_leaves_the_standbys_of_a_stalled_session_alone` |
 | A client budgets its questions | not judged | `routine_work_leaves_most_of_a_burst_to_what_is_urgent` |
 | Background rows leave the end of a gap unused | not judged | `background_rows_wait_for_the_next_gap_rather_than_go_a_few_at_a_time` |

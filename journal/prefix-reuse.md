@@ -64,6 +64,15 @@ on one core of a machine that was overloaded by other work, so only the ratio me
 
 After one peer was killed and replaced between two turns, the next took 19.9 s, and had the reference's digest.
 
+Later, two release builds ran that in turn on eight of 32 virtual cores of an AMD EPYC with AVX2, each beside a `llama-server` that was built for the CPU. These are all the runs, and every digest was the reference's.
+
+| s | first turn | median follow-up | the turn after a kill |
+| --- | --- | --- | --- |
+| 950f130b | 8.3, 8.0, 9.8 | 0.082, 0.080, 0.086 | 6.9, 6.3, 7.4 |
+| `llama-server`, beside it | 16.9, 15.6, 20.2 | 0.305, 0.296, 0.362 | |
+| 2ab4da6b | 9.1, 9.7, 7.6 | 0.073, 0.085, 0.074 | 5.6, 6.7, 5.9 |
+| `llama-server`, beside it | 18.5, 20.1, 16.4 | 0.288, 0.363, 0.309 | |
+
 ## Wrong guesses
 
 - **That the planner's preference for other peers was the trade-off to tune.** Raising `PREFILL_WORK_WEIGHT` from 1 to 40 took

@@ -3,7 +3,7 @@
 **The problem.** Two pipelines make each token wait for the slower of two chains, and gain nothing from drafts. With one pipeline and a witness for each hop, nobody sends the client a second row to compare.
 Something else must show that a token is right, and say who lied when it is not. A first form of that broke 51 promises in `liars.toml`, where two pipelines break none.
 
-All of this is behind `--strategy witnesses=true`.
+It was built behind `--strategy witnesses=true`, which the commands below name. [That switch is gone](one-pipeline.md), and so are the two pipelines.
 
 ## The rule
 
@@ -112,13 +112,7 @@ As real processes, 19 of 21 Python tests of verifying, steering, recording and d
 
 ## What is open
 
-- **Fourteen tests of `strangers` say what only two pipelines do.** `tests/strangers/witnessed.rs` lists them, and runs the rest with witnesses. Nine rest on a sole holder's computing twice, and two on sides in follow-ups.
-  Two more, of `late_tokens.rs` and `holdups.rs`, expect a witness to send rows. `WITNESSES=1` runs the simulator's stories with witnesses too, and those are not yet held to it.
-- **A sole holder that changes its answers is no longer caught by itself.** Two chains through it used to differ when its fault began between their steps.
 - **Tokens come later after a loss.** Up to 31 that were held may still be confirmed, where two pipelines deliver five. An `unverified` notice may come as many tokens early.
-- **A sole holder with two hops keeps the rows of both.** In a KV cache that the answer nearly fills, the session may then replay over and over: 3 of 200 seeds with `--liars --where-possible --cache-ends --drafts`.
-  That cause is a guess from one trace.
 - **A machine that comes back with a new key is a new peer.** Its receipts from before and after can confirm a held token between them. That is [two peers that collude](bugs/k1c-two-peers-collude.md), with no address to tell by.
 - A witness of a request that records sends the client its recording too, which only its hashes need.
-- A convicted liar has been seen to be named again a few tokens into later sessions.
 - Ordinary sessions still settle their disputes with sides.

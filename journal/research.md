@@ -57,7 +57,7 @@ So one pass alone gained little, and with that fixed the ratio is 1.5, for 1,000
 
 ## Beside the baselines
 
-[BENCHMARKS.md](../docs/BENCHMARKS.md#a-researchers-jobs) has the latest run. An earlier one, on less busy cores, gave 14.1 s against 34.8 for the evaluation, 1.55 against 0.73 for hidden states, and 1.95 against 20.3 for `n=8`.
+[BENCHMARKS.md](benchmarks-until-950f130b.md#a-researchers-jobs) has the latest run. An earlier one, on less busy cores, gave 14.1 s against 34.8 for the evaluation, 1.55 against 0.73 for hidden states, and 1.95 against 20.3 for `n=8`.
 A round of all 500 prompts did not end within the four minutes that it was given.
 
 **Hidden states miss the aim of 1.5 times.** The last block's alone took 1.5 to 1.7 s where all took 2.0 to 2.2, so even with free transfer the prefill would be over it. In a profile 64% of the samples are in the vector kernels,

@@ -104,3 +104,43 @@ multiplied 110 to 150 billion weights a second for 128 rows with AVX-512; and 10
   planner charged a waiting replica its peer's fresh quote, and a new replica on the same peer only that peer's stale load. So sessions
   swapped one for the other again and again, and the peer counted 103 sessions where there were fewer than 32. Nothing was refused after that fix.
 - Unrolling the batch's loop for AVX2 made the compiler stop using AVX-512's fused dot product. It stays rolled.
+
+## Beside the release 950f130b
+
+Release builds ran in turn on 32 virtual cores of an AMD EPYC with AVX2, three times each. These are all the runs. The model was the `8b` of `scripts/random-checkpoint.py`, saved to a file: Llama 3.1 8B's shape in `Q4_K_M`, with random weights.
+`llama-server` was built for this CPU from the source in llama-cpp-python 0.3.38, had its default flags, and ran straight after each of ours. conda-forge's uses only SSE3, so it was left out. No trained model of this size was at hand.
+
+```sh
+taskset -c 0-3 scripts/measure-cpu.py --model 8b.gguf --llama-server PATH --tokens 24 --seed 14500    # and 14521, 14542
+```
+
+| tokens a second | one stream | eight streams | prefill of 512 | the four cores read, GB/s |
+| --- | --- | --- | --- | --- |
+| 950f130b | 10.3, 9.4, 8.6 | 18.1, 18.9, 18.9 | 31.3, 32.2, 33.0 | 35, 55, 34 |
+| `llama-server`, after it | 8.5, 8.7, 8.3 | 12.5, 12.5, 11.7 | 25.2, 23.8, 24.4 | |
+| 2ab4da6b | 9.8, **7.2**, **6.3** | 18.2, 18.4, 15.6 | 30.9, 32.5, 28.8 | 45, 62, 34 |
+| `llama-server`, after it | 6.5, 8.0, 7.1 | 8.9, 10.1, 10.3 | 16.1, 17.8, 23.7 | |
+
+A token reads 4.6 GB, so the roofline of one stream is 7 to 13 tokens a second. The bandwidth is that of a loop that sums 2 GB, just before each run.
+
+**2ab4da6b's single stream was slower than the release's on every seed**, and slower than `llama-server`'s on two. The same `llama-server` was slower in its turns too, by 8% to 24%, and the host took 33 s and 64 s of CPU from two of them,
+against under 3 s from the rest. So these runs, of three seconds each, neither show a regression nor rule one out.
+
+To settle that, 950f130b and c47a6c3f ran at the same time on four cores each of a busy Xeon, and changed cores for each of four runs, with `--tokens 48` and seeds 1 to 4. **They show no regression.**
+
+| tokens a second | one stream | eight streams | prefill of 512 |
+| --- | --- | --- | --- |
+| 950f130b | 9.1, 8.8, 8.9, 8.9 | 29.1, 28.4, 29.5, 29.7 | 56.3, 56.4, 48.1, 61.0 |
+| c47a6c3f | 9.9, 8.6, 8.8, 10.1 | 33.0, 28.4, 30.7, 31.9 | 49.7, 61.4, 54.8, 66.3 |
+
+The turns on the EPYC also ran `cargo bench -p relay --bench loopback` on one core: twelve peers of `seeded:96`. Each figure is the median of five sessions.
+
+| | ms a token | ms of CPU a token | an idle peer, MB | `relay reference --threads 1`, ms a token with its start |
+| --- | --- | --- | --- | --- |
+| 950f130b | 1.40, 1.41, 1.52 | 1.34, 1.34, 1.44 | 39 | 0.55, 0.55, 0.68 |
+| 2ab4da6b | 2.36, 1.82, 1.53 | 2.30, 1.74, 1.50 | 40 | 0.75, 0.75, 0.63 |
+
+The reference slowed in the same turns, so here too the machine and the build cannot be told apart. The part that kills a peer gave no figure: in all six runs it was still going after the 60 s that it was allowed. Why was not traced.
+
+A kill was then timed otherwise, once in each of three turns on all 32 cores. `relay generate --no-verify --draft none` asked the twelve peers of `relay up` for 500 tokens, and its fourth hop was killed after 250.
+The longest pause from then on was 15, 19 and 14 ms for c47a6c3f, and 17, 13 and 23 for 950f130b. Every digest was the reference's.

@@ -67,6 +67,11 @@ A deletion waits for its sweep if its key has up to 16 MiB. Otherwise one sweep 
 A writer compares each chunk that it finds with what it would write, so a new response never rests on a damaged one. A response that cannot be read might need any chunk,
 and so stops its key's sweeps until it is restored, deleted or expires.
 
+## Expiry
+
+The date may be wrong, so the 30 days must also have passed on a monotonic clock. Time counts while a gateway runs, and on Linux also between two gateways if the machine was not restarted.
+Time in which the machine is off does not count, nor on Linux does a suspend. The count is in `responses.ages`, beside the responses' folder. If that file is lost, the 30 days begin again.
+
 ## Shares
 
 A fixed share of a fixed sum lets a few greedy keys fill all, or gives a lone user less than the 1 GiB that was promised. Switches solve this for their buffers with a dynamic

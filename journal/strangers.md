@@ -1,6 +1,6 @@
 # Hostile peers and clients
 
-> **Partly superseded** by [control-plane.md](control-plane.md): knocks, rent and the stopwatch are gone; [SECURITY.md](../SECURITY.md) has today's defences.
+> **Partly superseded** by [control-plane.md](control-plane.md): knocks, rent and the stopwatch are gone; [this table](../crates/protocol/tests/strangers/README.md) has today's defences.
 > Commit 30e4102 holds the code that is described and measured here.
 
 **Problem.** Whoever knew a hop's name could write to it, an order could aim rows anywhere, gossip was unsigned, and

@@ -1,6 +1,7 @@
 # Ten times the main job, on machines
 
-> These runs, the cut that holds, and the script's options are of commit b340d32f, which is in the history and not in the product yet.
+**In short.** The first run collapsed, and led to [congestion control for clients](full-links.md). [2,100 peers on 80 machines](#eighty-machines) then broke no promise while calm, and healed in 7 s.
+[7,000 peers](#7000-peers) gave only exact tokens, and missed both other targets: 34 false notices while calm, and a heal of over 31 s.
 
 ## The questions
 
@@ -63,9 +64,9 @@ scripts/cut-region.py target/release/relay journal/ten-times.toml --out run --cu
 
 **So narrow paths were not the cause.** Clients that hear nobody offer six times the packets that they need, and keep that up. A link with three times their need recovers within 10 s, and one with a fifth to spare never does.
 
-## What is left
+## What that left
 
-**The collapse is open, and has no test that is expected to fail.** Nothing was tried against it. TCP backs off on a full link, but each new dial begins afresh, and a client meets silence with more dials.
+Nothing had been tried against the collapse. TCP backs off on a full link, but each new dial begins afresh, and a client meets silence with more dials.
 Dials need congestion control of their own, for a whole process: a window that shrinks when SYNs have to be repeated, with sessions' own hops first. It must tell that from a cut, in which the dials at home still pass at once.
 A hundred clients to a process, each with its own budgets, is the lab's doing, but many machines behind one router are much the same.
 
@@ -73,3 +74,60 @@ A hundred clients to a process, each with its own budgets, is the lab's doing, b
 
 - That clients which heal well when short of CPU would do so on machines. All their thrift hangs on late timers, and a client behind a full link is on time until its own storm makes it late.
 - That the hashed model would let 30 machines do for 35. It spares the peers' CPU, and sends no packet less.
+
+## The questions again
+
+One machine now [recovers from a full link](full-links.md), with 170 sessions in two processes. It cannot show whether a dozen processes behind one tunnel do, among 2,100 peers. So the first question is asked again, with the same
+seed, model and 30 machines, and the second only if the calm part is clean.
+
+That run was not clean while calm, and showed two further faults, both then reproduced on one machine. One was mended: clients took their peers' full links for their own. The other stays: a machine with a hundred peers keeps its tunnel
+full once a spell of stolen CPU has filled it. **Is the calm part clean on 80 machines of 4 cores, where a tunnel carries a third as much?** Machines that lose over a fifth of their CPU in a trial are exchanged once beforehand. Seed 9201 again.
+
+That one was clean while calm, so the second question is asked on 240 machines of 5 cores, with the same timeline. They are those of 256 that lose least CPU in the trial. Seed 9202.
+
+## The answers
+
+These are all the further runs. Each had fresh virtual machines, whose processors differed, and whose traffic passed through one tunnel process each. They took 37, 64 and 285 core-hours.
+The timeline is the first run's, with its end at 345 s. Cuts are dated by packets that two machines sent each other. Timers were too late for the paces to count.
+
+| | the first run | 30 machines again | 80 machines | 240 machines |
+| --- | --- | --- | --- | --- |
+| peers; open sessions | 2,100; 6,000 | the same | the same | **7,000; 20,000** |
+| model | hashed | hashed | hashed | seeded |
+| peers' machines; clients'; cores each | 22; 8; 8 | the same | 58; 22; 4 | 176; 64; 5 |
+| machines that lost their power | 2 | 2 | 5 | 8 |
+| wrong tokens | 0 of 1,351,794 | 0 of 3,966,433 | 0 of 5,304,344 | 0 of 13,834,127 |
+| broken promises while calm | 11,475 | 554 | **0** | **34** |
+| after the loss of power | 4,489 | 67 | **0** | 14 |
+| from the cut on | 4,603 | 1,790 | 1,241 | 8,429 |
+| in all, with `capacity_stalls` and 10% of refusals | | | **0** | 3,061 |
+| requests refused, % | 90 | 1.5 | 0.3 | 0.5 |
+| tokens a second while calm | 9,700 at best | 10,100 to 16,500 | 17,600 to 18,900 | 48,100 to 53,900 |
+| asia's held-up sessions | 577 | 653 | 771 | 3,005 |
+| they resume after the heal: median; last, s | 8.8; over 28 | 8.3; 16.4 | **2.5; 7.0** | 6.4; **over 31** |
+| those that took over 10 s | 237 | 87 | 0 | 433 |
+| pace p50 / p99, ms | | 476 / 850 | 371 / 621 | 468 / 1,324 |
+| timers late, p99 of the worst machine, ms | 541 | 82 | 98 | 2,294 |
+| machines that lost over 20% of their CPU while calm | 9 | 5 | 6 | 27 |
+
+### Thirty machines again
+
+No clients' machine collapsed. But two of the peers' machines lost over half of their CPU from the start, and a third later. They retransmitted 14 to 30% of their segments, and [one never recovered](bugs/net-peers-keep-their-link-full.md).
+A sound machine's tunnel took three quarters of a core. So this run was not calm for an eighth of its peers.
+
+453 of the 554 came in the 30 s after the third machine had fallen sick. Every clients' machine paced its dials then, though it retransmitted 5% at most, and clients rested while they had repairs to make.
+How many of those waits the rests caused is not known. The later runs leave the worst quarter of the addresses out.
+
+### Eighty machines
+
+**No dial was ever paced, so this run owes its result to the smaller machines, and not to the congestion control.** It shows only that the control stays out of the way. Six machines were exchanged after the trial.
+Of the 1,241, one is the limit on refusals. The others are waits under `capacity` in the cut, which [asia's own peers cannot avoid](three-times.md).
+
+### 7,000 peers
+
+The machine with europe's bootstrap node filled its tunnel within 30 s of the start, and retransmitted 11 to 20% of its segments to the end. All but one of the 34 are newcomers that were told `no_holder` 4 s after they asked, and had their first
+token within 5 to 12 s. The other is a false `repairing`. No session had a long wait before the cut.
+
+The heal is a miss. 21 sessions had not resumed when the run ended. With `capacity_stalls`, the run has 176 long waits, 103 silent ones, 240 false notices, and 2,542 sessions that newcomers overtook after the heal.
+Dials were paced only just after the heal. One more of the peers' machines lost its tunnels to asia then.
+**The heal's cause was not traced, and it was not reproduced on one machine.** Asia's clients' machines had as many sessions as among the eighty, and dialed up to 3,000 times a second in the cut, against 2,000.

@@ -1,7 +1,7 @@
 # Other makers' GPUs, through Vulkan
 
 **Decided:** `--device vulkan` is a second `Driver` under the same engine. All kernels but the quantised products are written once, for both
-back ends. It has never run on a GPU, so `auto` does not take it. [docs/GPU.md](../docs/GPU.md) is the guide.
+back ends. It has run on one GPU, slowly, so `auto` does not take it. [docs/GPU.md](../docs/GPU.md) is the guide.
 
 ## The problem
 
@@ -14,7 +14,7 @@ A prototype showed that the CPU's bits can be had all the same. It saw lavapipe 
 | question | taken | not taken |
 | --- | --- | --- |
 | one source | CUDA C without templates, lambdas and references. A header of 60 lines makes Slang read it, and turns each `float` into an exact `real` | Slang for both, as in the prototype: it would have replaced CUDA's kernels without a timing. Two copies: latent attention would have been written twice. Translating the PTX: its shuffles lie in branches, where Vulkan allows no barrier |
-| sums across lanes | `exchange`: a shuffle in CUDA, shared memory in Vulkan | subgroup shuffles, which need 32 lanes. Lavapipe has 8, so CI would not run what ships. This is the first thing to time on a card |
+| sums across lanes | `exchange`: a shuffle in CUDA. In Vulkan a shuffle within a subgroup, and shared memory beyond it. Lavapipe has 8 lanes, so CI runs both | shared memory alone, as at first, which takes two barriers of the whole block for each exchange |
 | quantised products | a kernel of its own, on dot products of four bytes, over CUDA's layout of weights | cooperative matrices, which lavapipe 22 lacks |
 | what the driver gets wrong | a probe runs 65,536 cases of ten operations, first trusting nothing, and then keeps each of three trusts with which none is wrong | the properties that a driver reports: none says whether it fuses |
 | quotients and roots | always in integers | correcting the driver's, which rests on a bound that no driver here could test |
@@ -33,6 +33,14 @@ On lavapipe 22.3, as CI has it, where the probe finds that `fma` is split. The f
 
 **Not checked:** any GPU, a driver that earns all three trusts, a device that is lost or full, Windows, and all speed. The choice among the three
 products is a guess.
+
+## Why it is slow on an H200
+
+It was 10 to 30 times slower than CUDA, and the probe refused the driver's fused multiply-add. **Why it refuses is still not known.** One guess is that the driver reads `Fma` as a product and a sum, and shares that product with the
+probe's own `x * y`. Another is that asking for rounding to nearest keeps it from fusing. A probe with the `fmaf` alone, and one without that execution mode, would tell.
+
+Since attention is in integers, a quantised model has few `fmaf`s left, so the cause matters less. Two other costs are gone, and neither gain has been timed: an exchange within a subgroup is a shuffle,
+and a block's barrier no longer orders memory for the whole device. `real_shapes` now times each of Vulkan's kernels.
 
 ## Wrong guesses
 

@@ -63,3 +63,11 @@ experts now load in turn. A dense block's gate and up matrices, and the head, ar
 
 Hashing is not spread over several machines, and ignores `--bandwidth`. A node that passes chunks through downloads one at a
 time for each asker.
+
+## When a source is slow
+
+- A transfer that breaks goes on from the byte that it reached. A try that brings under 2 kB/s is fruitless. After six in a row, which take 8 s, a volunteer turns to peers.
+  Headers and a founder's hashing wait for 10 minutes, if the server has answered before. The command then exits with 1.
+- A slow server or peer holds nothing up if another source has the weights. At the end of a fetch, idle sources are asked for any chunk
+  that has taken 4 s. Whenever no chunk has come for as long, twice as many peers are asked, and beyond 64 new ones in the place of silent ones. Only the headers, and one chunk that shows
+  which model it is, must come from the server.

@@ -81,3 +81,18 @@ The gate passes at 01e729c7, with these counts above their records. None was tra
 | `flapping` | 3 | 1 false `no_holder` |
 | `lanternfish-defaults` | 3 | 1 long wait |
 | `friends` | 1 | its refusals. Ten further seeds are clean |
+
+## Two real builds
+
+Until now a later build was bytes that a test wrote by hand. Those cannot show that a later client routes through today's peers, or that today's gossip carries its adverts.
+
+| option | why not |
+| --- | --- |
+| build the last release | it needs git's history, and no earlier release speaks this wire |
+| keep an old binary | 80 MB for each platform |
+| a Cargo feature | test code in the protocol, and a second optimised build |
+| **`scripts/build-later`** | chosen |
+
+It links today's sources into a second tree, and grows a few files by patterns: a feature, a field of the advert, and a frame. The six crates that hold the wire are compiled without optimisation, into the same target folder,
+so all dependencies are shared. That takes 2 core-minutes. A pattern that no longer matches stops the build, and says so.
+The first run found that [old holders are called full](bugs/notices-old-holders-are-called-full.md).

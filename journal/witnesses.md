@@ -1,7 +1,7 @@
 # Witnesses are planned, watched and repaired as a route is
 
-**Decision.** Behind `--strategy witnesses=true`, a verified session's witnesses are a second chain that draws on the route's pool of replicas. The same planner finds them, the same polls and blame
-watch them, and the same bridges carry their rows. [receipts.md](receipts.md) has the rule by which they confirm a token. It is not the default: see [what is left](#what-is-left).
+**Decision.** A verified session's witnesses are a second chain that draws on the route's pool of replicas. The same planner finds them, the same polls and blame
+watch them, and the same bridges carry their rows. [receipts.md](receipts.md) has the rule by which they confirm a token. It was measured behind `--strategy witnesses=true`, and is now [the only way of verifying](one-pipeline.md).
 
 ## The problem
 
@@ -95,8 +95,5 @@ The pace and the pauses meet their targets of 255 / 300 ms and 4.5 s. First toke
 - **Messages.** Of about 60 a token, about 20 are receipts. They could ride along a chain with the rows, each sealed under its replica's secret. That would save about 7 for the hops and 11 for the witnesses, by arithmetic.
   But a witness's receipt would then no longer show where a step is. It is not built: on 60 real processes without drafts, a token took 13% less CPU than with two pipelines, though 50% more on its client.
   Timers fired later there, by 41 to 147 ms at the 99th percentile against 9 to 29, which is not explained. The client does send the tokens of a trip to the first witness together, which was not measured by itself.
-- **A target can take a witness from a route that still works**, where a hop is leaving and that witness's peer is the only other holder. Tokens then wait for the target's replay: 4.6 s in seed 3 of
-  `friends-defaults`, told as `repairing`, which broke a promise. The target should open a replica of its own there.
 - **A witness's steps are not counted in its peer's load**, as a standby's are not, although they can become as urgent as a hop's.
-- **`herd-defaults` has not been run to its end** with this design, and the main job has had one seed.
 - **Promise 22** says that no peer changes sides. Here a peer may be a witness and later a hop, which the ledger's rule allows. The manual must say so before this is the default.

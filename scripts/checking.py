@@ -58,10 +58,10 @@ def post(url, **body):
     return json.load(urllib.request.urlopen(request)), time.perf_counter() - began
 
 
-def start_llama_server(stack, binary, threads, context, slots):
+def start_llama_server(stack, binary, threads, context, slots, model=SMOLLM2, flags=()):
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    command = [binary, "-m", SMOLLM2, "--port", port, "-t", threads, "-c", context, "-np", slots]
+    command = [binary, "-m", model, "--port", port, "-t", threads, "-c", context, "-np", slots, *flags]
     server = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     stack.callback(server.kill)
     while server.poll() is None:

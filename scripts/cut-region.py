@@ -5,10 +5,14 @@ A `cut` event in a run on loopback only holds messages back. Here the kernel dro
 connections end and dials time out as they do between machines. The scenario must have no `cut` event of its own.
 
     scripts/cut-region.py target/release/relay scenario.toml --out run --cut asia=40..70 -- --set seed=2
+
+With --client-cores, that region's clients are short of CPU from the cut on, as they are on a machine that its tunnel and its hypervisor
+share. journal/swamped-heals.md has such runs.
 """
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import time
@@ -28,8 +32,26 @@ def arguments():
     parser.add_argument("--settle-s", type=int, default=45)
     parser.add_argument("--delay-ms", type=float, default=0, help="each way between regions, by the kernel's path instead of the lab's edge")
     parser.add_argument("--real-links", action="store_true", help="activations have their full size, and no link is emulated")
+    parser.add_argument("--client-cores", type=cores, metavar="N,N", help="for the clients of the region that is cut off, and no other process")
+    parser.add_argument("--rivals", type=int, default=0, help="how many busy loops share those cores, from the cut on")
+    parser.add_argument("--packets-per-s", type=int, help="the most that the region's link carries outwards, from the cut on")
     parser.add_argument("more", nargs="*", help="after --, further arguments of `relay lab run`")
-    return parser.parse_intermixed_args()
+    args = parser.parse_intermixed_args()
+    if args.rivals and not args.client_cores:
+        parser.error("--rivals needs --client-cores")
+    if args.client_cores and not args.client_cores < os.sched_getaffinity(0):
+        parser.error("--client-cores must name some of this process's cores, and leave others for the peers")
+    return args
+
+
+def cores(text: str) -> set[int]:
+    return {int(core) for core in text.split(",")}
+
+
+def confine_clients(lab: subprocess.Popen[bytes], to: set[int]) -> None:
+    """Until the start, a host's only children are the processes of its clients."""
+    for child in Path(f"/proc/{lab.pid}/task/{lab.pid}/children").read_text().split():
+        os.sched_setaffinity(int(child), to)
 
 
 def run_hosts(args, internet):
@@ -52,9 +74,19 @@ def run_hosts(args, internet):
     internet.processes += labs
 
     region, period = args.cut.split("=")
-    for act, at_s in zip((internet.cut, internet.heal), period.split("..")):
-        time.sleep(max(0, start_at + args.settle_s + float(at_s) - time.time()))
-        act(machines[region])
+    cut_at, heal_at = (start_at + args.settle_s + float(at_s) for at_s in period.split(".."))
+    if args.client_cores:
+        time.sleep(max(0, start_at - 0.5 - time.time()))
+        confine_clients(labs[regions.index(region)], args.client_cores)
+    time.sleep(max(0, cut_at - time.time()))
+    internet.cut(machines[region])
+    if args.packets_per_s:
+        internet.throttle(machines[region], args.packets_per_s)
+    for _ in range(args.rivals):
+        internet.processes.append(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+        os.sched_setaffinity(internet.processes[-1].pid, args.client_cores)
+    time.sleep(max(0, heal_at - time.time()))
+    internet.heal(machines[region])
     if any([lab.wait() for lab in labs]):
         sys.exit(f"a host failed; see the logs in {args.out}")
     for region, machine in machines.items():
@@ -74,6 +106,8 @@ def retransmitted_share(machine):
 
 def main():
     args = arguments()
+    if args.client_cores:
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - args.client_cores)
     internet = Internet(args.delay_ms)
     args.out.mkdir(parents=True, exist_ok=True)
     try:

@@ -6,10 +6,10 @@
     hf download HuggingFaceTB/SmolLM2-135M-Instruct --exclude 'onnx/*' --local-dir small
     scripts/measure-drafts.py --model large --draft none --draft small --draft lookup
 
-Each node is a process with a network namespace of its own, and a quarter of the cores if there are four. The script needs
+Each node is a process with a network namespace of its own, and an equal share of the cores if there are enough. The script needs
 /dev/net/tun and iproute2, and reaches no other network. Each prompt of draft-prompts.json is answered at temperature 0.8
 with each drafter, and compared with the first, whose digest it must have. The pace is that from the first token to the last.
-With `--round-trip-ms 0`, all nodes are on one machine, and share its cores.
+With `--round-trip-ms 0`, all nodes are on one machine, and share its cores. With `--verify` there are six peers, two for each block.
 """
 
 import argparse
@@ -30,7 +30,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "tests"))
 from internet import Internet
 
-PEERS = 3
+HOPS = 3
 
 
 @dataclass
@@ -50,9 +50,11 @@ class Swarm:
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
         self.environment |= {"XDG_CACHE_HOME": home, "XDG_STATE_HOME": home, "RELAY_MODEL": args.model}
         self.client = self.internet.server()
-        for index in range(PEERS):
+        self.peers = HOPS * (2 if args.verify else 1)
+        for index in range(self.peers):
             machine = self.internet.server() if args.round_trip_ms else self.client
-            blocks = f"{args.blocks * index // PEERS}..{args.blocks * (index + 1) // PEERS}"
+            hop = index % HOPS
+            blocks = f"{args.blocks * hop // HOPS}..{args.blocks * (hop + 1) // HOPS}"
             arguments = ["serve", "--blocks", blocks, "--listen", f"{machine.public_ip}:{7000 + index}"]
             for event in self.run(index, machine, arguments):
                 if event["event"] == "listening":
@@ -63,7 +65,7 @@ class Swarm:
     def run(self, node: int, machine: Any, arguments: list[str]) -> Iterator[dict[str, Any]]:
         """Starts a command, and gives its events."""
         cores = sorted(os.sched_getaffinity(0))
-        share = len(cores) // (PEERS + 1) if self.args.round_trip_ms else 0
+        share = len(cores) // (self.peers + 1) if self.args.round_trip_ms else 0
         own = ",".join(map(str, cores[node * share :][:share] or cores))
         command = [*machine.prefix, "taskset", "-c", own, self.args.relay, "--json", "--quiet", *arguments]
         process = subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE)
@@ -74,9 +76,10 @@ class Swarm:
             yield event
 
     def answer(self, prompt: str, seed: int, draft: str) -> Answer:
-        flags = f"--chat --no-verify --temperature 0.8 --seed {seed} --max-tokens {self.args.tokens}".split()
+        verify = "--verify" if self.args.verify else "--no-verify"
+        flags = f"--chat {verify} --temperature 0.8 --seed {seed} --max-tokens {self.args.tokens}".split()
         self.environment["RELAY_DRAFT"] = draft
-        events = [(time.monotonic(), it) for it in self.run(PEERS, self.client, ["generate", *flags, prompt])]
+        events = [(time.monotonic(), it) for it in self.run(self.peers, self.client, ["generate", *flags, prompt])]
         routed = next(at for at, event in events if event["event"] == "route")
         times, (_, done) = [at for at, event in events if event["event"] == "token"], events[-1]
         count = len(times)
@@ -94,13 +97,18 @@ def main() -> None:
     parser.add_argument("--prompts", choices=["held_out", "tuning"], default="held_out")
     parser.add_argument("--tokens", type=int, default=100, help="the most in an answer")
     parser.add_argument("--round-trip-ms", type=float, default=80)
+    parser.add_argument("--verify", action="store_true", help="have a second holder confirm each token")
+    parser.add_argument("--seed", type=int, default=0, help="the first prompt's; each later one has the next")
+    parser.add_argument("--every", type=int, default=1, metavar="N", help="take only the prompts whose seeds N divides")
     args = parser.parse_args()
     prompts = json.loads((ROOT / "scripts/draft-prompts.json").read_text())[args.prompts]
     answers: dict[str, list[Answer]] = {draft: [] for draft in args.draft}
     firsts = answers[args.draft[0]]
     with contextlib.ExitStack() as stack:
         swarm = Swarm(args, stack)
-        for seed, prompt in enumerate(prompts):
+        for seed, prompt in enumerate(prompts, args.seed):
+            if seed % args.every:
+                continue
             for draft, own in answers.items():
                 own.append(it := swarm.answer(prompt["text"], seed, draft))
                 if it.digest != firsts[-1].digest:

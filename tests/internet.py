@@ -142,6 +142,11 @@ class Internet:
         drops = "".join(f"ip {way} {machine.public_ip} meta length > {mtu} drop; " for way in ("saddr", "daddr"))
         self.core.run("nft", "-f", "-", input=f"table ip narrow {{ chain passing {{ type filter hook forward priority filter; {drops}}}; }}")
 
+    def throttle(self, machine, packets_per_s):
+        """Drops what it sends beyond that rate, as a tunnel does that is short of CPU."""
+        drop = f"ip saddr {machine.public_ip} limit rate over {packets_per_s}/second burst 500 packets drop;"
+        self.core.run("nft", "-f", "-", input=f"table ip throttle {{ chain passing {{ type filter hook forward priority filter; {drop} }}; }}")
+
     def heal(self, machine):
         self.cut(machine, "delete")
 

@@ -80,7 +80,8 @@ def test_a_batch_that_fills_the_swarm_gives_way(swarm, start, tmp_path):
     until(lambda: gateway.metric("gateway_tokens_total"))
     answer = gateway.openai.completions.create(model=MODEL, prompt=[9] * 800, max_tokens=2, temperature=0)
     assert proof(answer.choices[0]) == reference([9] * 800, 2)
-    assert usage(Client(gateway.url))["anyone"].refusals and not read_batch(tmp_path / "out")
+    assert not read_batch(tmp_path / "out")
+    until(lambda: usage(Client(gateway.url))["anyone"].refusals)
     assert end(batch)[0] == 0
     assert_each_is_answered_once_and_exactly(tmp_path, bodies)
 
@@ -106,3 +107,15 @@ def test_a_file_that_holds_something_else_is_left_alone(gateway, start, tmp_path
     (tmp_path / "in").write_text(text := '{"custom_id": "a", "url": "/v1/completions", "body": {"prompt": "a"}}')
     code, _, stderr = end(start(gateway, answers="in"))
     assert code == 2 and "line 1 is not an answer" in stderr and (tmp_path / "in").read_text() == text
+
+
+def test_another_gateway_s_caller_is_served_beside_a_batch_that_fills_the_swarm(swarm, start, tmp_path):
+    swarm.serve("0..8", "--step-ms 1 --cache-positions 1024")
+    theirs, ours, bodies = swarm.gateway(), swarm.gateway(), write_requests(tmp_path, 8, 3, 200)
+    batch = start(theirs)
+    until(lambda: theirs.metric("gateway_first_token_seconds_count") >= 4)
+    prompt = [7] * 800
+    [choice] = ours.openai.completions.create(model=MODEL, prompt=prompt, max_tokens=20, temperature=0).choices
+    assert proof(choice) == reference(prompt, 20)
+    assert end(batch)[0] == 0
+    assert_each_is_answered_once_and_exactly(tmp_path, bodies)

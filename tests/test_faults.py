@@ -341,7 +341,7 @@ def test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_h
                 event = next(events)
                 tokens -= event["event"] == "token"
                 if "chain" in event:
-                    sides[event["event"]] = event["chain"][0][0]
+                    sides[event["event"]] = next((hop[0] for hop in event["chain"]), None)
 
         # The route moves to a third peer, and its first peer comes back.
         follow(5)
@@ -355,7 +355,7 @@ def test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_h
 
         leaver.child.terminate()
         told = time.monotonic()
-        while leaver.peer in sides.values():
+        while leaver.peer in sides.values() or None in sides.values():
             follow(1)
         # A peer waits 8 s for its sessions to leave.
         if (took := time.monotonic() - told) > 8:

@@ -1,6 +1,7 @@
 """Every field of a request is obeyed, or refused by name."""
 
 import json
+from pathlib import Path
 
 import pytest
 from harness import Swarm, reference, request
@@ -10,6 +11,11 @@ from talker import TEMPLATE, write_talker
 HELLO = [{"role": "user", "content": "Hello"}]
 CALL = {"id": "1", "function": {"name": "f", "arguments": "{}"}}
 LONG = {"ignore_eos": True, "temperature": 1}
+# DeepSeek V4 thinks only if it is told to, and Qwen3 unless it is told not to.
+SWITCHED = {
+    "deepseek": (Path(__file__).parent.parent / "crates/model/src/family/deepseek_v4.jinja").read_text(),
+    "qwen": TEMPLATE + "{{ '<think></think>' if enable_thinking is false }}",
+}
 
 
 @pytest.fixture(scope="module")
@@ -94,6 +100,26 @@ def test_a_template_that_refuses_an_effort_gets_the_nearest_that_it_takes(tmp_pa
                 assert post(gateway, f"/v1/{path}", **own, **fields)["digest"] == digests[taken]
         assert post(gateway, "/api/chat", messages=HELLO, think="high", stream=False, options={"num_predict": 1})["done"]
         assert "no such effort" in post(gateway, "/v1/chat/completions", messages=HELLO, reasoning_effort="heroic", **fields)["error"]["message"]
+
+
+@pytest.mark.parametrize("family", SWITCHED)
+def test_an_effort_turns_thoughts_on_or_off_where_a_template_has_only_a_switch(tmp_path, family):
+    folder, fields = write_talker(tmp_path / family, SWITCHED[family]), {"max_tokens": 4, "seed": 1, **LONG}
+    switch = lambda is_on: {"chat_template_kwargs": {"enable_thinking": is_on}}
+    digests = {is_on: reference(HELLO, model=folder, **switch(is_on), **fields)["digest"] for is_on in [True, False]}
+    assert digests[True] != digests[False]
+    with Swarm(folder) as swarm:
+        gateway = swarm.up("--peers 1")
+        for effort, is_on in [("high", True), ("none", False)]:
+            for path, own in [
+                ("chat/completions", {"messages": HELLO, "reasoning_effort": effort}),
+                ("responses", {"input": HELLO, "reasoning": {"effort": effort}}),
+                ("messages", {"messages": HELLO, "output_config": {"effort": effort}}),
+            ]:
+                assert post(gateway, f"/v1/{path}", **own, **fields)["digest"] == digests[is_on]
+                assert post(gateway, f"/v1/{path}", **own, **switch(not is_on), **fields)["digest"] == digests[not is_on]
+            options = {"num_predict": 4, "seed": 1, **LONG}
+            assert post(gateway, "/api/chat", messages=HELLO, think=effort, stream=False, options=options)["digest"] == digests[is_on]
 
 
 def said(**fields):

@@ -116,6 +116,7 @@ def plant_a_fault(checkout):
 def test_a_change_to_the_gateway_another_command_the_docs_or_the_tests_runs_and_builds_nothing(clone):
     for name in ["gateway/src/lib.rs", "relay/src/chat.rs", "protocol/tests/it.rs", "lab/tests/it.rs", "../docs/LAB.md"]:
         clone.append(f"crates/{name}", "// More.\n")
+    clone.replace("crates/protocol/src/lib.rs", "pub const BROKEN", "//! What it is for.\n\npub const BROKEN")
     clone.append("crates/gateway/Cargo.toml", 'dice = "1"\n')
     clone.append("crates/lab/Cargo.toml", '[dev-dependencies]\ndice = "1"\n')
     clone.run("cargo", "generate-lockfile").check_returncode()

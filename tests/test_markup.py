@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 from actor import replace
 from harness import Swarm, reference, request, run
+from talker import write_talker
 
 FOLDERS = [Path(__file__).parent.parent / "crates/chat/tests/fixtures/templates", *filter(None, [os.environ.get("CHAT_TEMPLATES")])]
 MARK, QUOTE = "]<]minimax[>[", '<|"|>'
@@ -125,3 +126,16 @@ def test_a_family_thinks_and_calls_through_every_api(tmp_path, template):
         prompt = "".join(chr(id) if id < 256 else spelling[id] for id in alone["prompt"])
         written = "".join(SCRIPTS[name][1]).replace(LINE_BREAK, "\n")
         assert max(prompt.index("Wait."), prompt.index(written)) < prompt.rindex("Rain.")
+
+
+def test_deepseek_v4_sees_its_earlier_thoughts_only_where_it_has_tools(tmp_path):
+    template = (Path(__file__).parent.parent / "crates/model/src/family/deepseek_v4.jinja").read_text()
+    folder = write_talker(tmp_path / "deepseek", template)
+    prompt = lambda messages, **options: bytes(reference(messages, 1, folder, chat_template_kwargs={"thinking": True}, **options)["prompt"])
+    answered = [*QUESTION, {"role": "assistant", "reasoning_content": "Easy.", "content": "No."}, *QUESTION]
+    call = {"id": "1", "type": "function", "function": {"name": "weather", "arguments": json.dumps(ARGUMENTS)}}
+    called = [*answered, {"role": "assistant", "reasoning_content": "Hm.", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "1", "content": "Rain."}]
+    before, after = prompt(answered, tools=TOOLS), prompt(called, tools=TOOLS)
+    assert b"<think>Easy.</think>No." in before and after.startswith(before + b"Hm.</think>")
+    assert after.count(b"Looks it up") == 1
+    assert b"Easy." not in prompt(answered)

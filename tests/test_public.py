@@ -247,7 +247,30 @@ def up_verifies_once_other_machines_can_join_it(world):
         until(lambda up=up: up.child.poll() is not None)
 
 
+class CalledFull(Exception):
+    pass
+
+
+def an_answer_whose_last_holder_is_stopping_is_not_told_that_it_is_full(world):
+    user = found(world)
+    holders = {peer.latest("listening")["peer"]: peer for peer in hold(world, user, "0..8", "0..8")}
+    [session] = world.generate(user, 1, tokens=5000)
+    flow([session])
+    [[witness, *_]] = session.latest("witness")["chain"]
+    holders.pop(witness).child.kill()
+    [hop] = holders.values()
+    hop.child.terminate()
+    reasons = lambda: [notice["reason"] for notice in session.events("stalled")]
+    until(lambda: "no_holder" in reasons())
+    if "capacity" in reasons():
+        raise CalledFull(session.events("stalled"))
+
+
 STORIES = [
+    pytest.param(
+        an_answer_whose_last_holder_is_stopping_is_not_told_that_it_is_full,
+        marks=pytest.mark.xfail(strict=True, raises=CalledFull, reason="journal/bugs/notices-a-stopping-last-holder-is-called-full.md"),
+    ),
     a_liar_in_the_route_changes_an_answer_only_with_no_verify,
     a_swarm_is_public_also_to_those_who_join_it_on_loopback,
     an_answer_is_told_if_its_swarm_becomes_public_meanwhile,

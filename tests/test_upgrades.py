@@ -158,7 +158,7 @@ def test_stored_responses_are_whole_on_a_disk_that_is_too_full_to_migrate_them(q
     expect_whole(gateway, old[1])
 
 
-@pytest.mark.parametrize("release", ["4fe21244", "9d86995d"])
+@pytest.mark.parametrize("release", ["4fe21244", "9d86995d", "950f130b"])
 def test_a_release_s_responses_get_checksums_so_that_damage_is_named_and_a_restore_mends_it(release, quick, tmp_path, monkeypatch):
     stored, folder = unpack(release, tmp_path)["responses"], tmp_path / "gateway/relay/responses"
     monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "gateway"))

@@ -2,6 +2,7 @@
 
 import copy
 
+from .needs import notices
 from .room import size
 
 
@@ -265,6 +266,7 @@ def forgeries(record):
         ("61", "a peer that gives up on its old disk", lambda r: give_up(r, fresh=False)),
         ("38", "KV cache of another key", lambda r: reuse(r, verify=True, key="a stranger's")),
         ("83", "a token of a liar that has left", departed_liar),
+        ("84", "no witnesses under --verify", lambda r: [n.update(chain=[]) for n in notices(pick(r, verify=True), "witness")]),
         ("84", "no witness under the default", lambda r: by_default(r, verify=False)),
         ("85", "a sole holder that is not named", lambda r: (by_default(r), sole_holder(r))),
         ("85", "a notice that the answer's end lacks", lambda r: by_default(r, told=[[0, 4]])),
@@ -279,7 +281,6 @@ def forgeries(record):
         ("86", "a fallback in a dispute", fall_back_in_a_dispute),
         ("86", "a fallback under --verify", lambda r: pick(r, verify=True).update(unverified_field=[[0, 4]])),
         ("87", "a witness that was turned off", lambda r: pick(r, verify=True)["ask"].update(verify=False)),
-        ("88", "KV cache of an ordinary session", lambda r: reuse(r, verify=False)),
     ]
     for promise, name, spoil in spoilers:
         forged = {**copy.deepcopy(record), "late": []}

@@ -10,5 +10,7 @@ AWAY_S = 3  # for which one must have been out of reach, for a client to miss it
 UNNOTICED_S = 1  # for which a client can still count on a holder that has fallen silent
 LONG_PREFILL_S = 10  # a prompt that alone takes this long through idle peers is "long by itself"
 FORGET_S = 30  # the documents give no figure for how long `status` may list a dead peer
+MOST_HELD_TOKENS = 31  # that wait for their witnesses, and are replayed too (VERIFIED.md)
+MOST_LATE_TOKENS = 64  # that a lost witness may have confirmed (promise 114)
 FOREVER = 1e9
 REFUSALS = ("busy", "no_holder", "unreachable")

@@ -17,6 +17,12 @@ def notices(s: Json, *kinds: str) -> list[Json]:
     return [n for n in s["notes"] if n["event"] in kinds]
 
 
+def self_witnessed(route: Json, witness: Json) -> frozenset[int]:
+    """The blocks whose witness is on their hop's own peer."""
+    own = (blocks_in([hop[1:]]) & blocks_in([it[1:]]) for hop in route["chain"] for it in witness["chain"] if hop[0] == it[0])
+    return frozenset().union(*own)
+
+
 def is_verified(s: Json) -> bool:
     return bool(s["ask"].get("verify") or s.get("by_default"))
 

@@ -5,8 +5,8 @@ from itertools import pairwise
 
 from verdict import Verdict
 
-from .limits import FIRST_S, LONG_PREFILL_S, NOTICE_S
-from .needs import Json, Spells, notices
+from .limits import FIRST_S, LONG_PREFILL_S, MOST_HELD_TOKENS, NOTICE_S
+from .needs import Json, Spells, is_verified, notices
 from .sessions import under
 from .spells import clip, minus
 from .truth import Truth
@@ -45,7 +45,8 @@ def judge_replays(v: Verdict, truth: Truth, s: Json, stop: float, asleep: Spells
     for n in s["notes"]:
         stalled_at = {"stalled": n["after"], "resumed": None}.get(n["event"], stalled_at)
         if n["event"] == "replaying":
-            is_sane = n["done"] <= n["total"] <= len(s["ask"]["prompt"]) + n["after"] and n["left_s"] >= 0
+            most = len(s["ask"]["prompt"]) + n["after"] + MOST_HELD_TOKENS * is_verified(s)
+            is_sane = n["done"] <= n["total"] <= most and n["left_s"] >= 0
             v.hold("9", stalled_at == n["after"] and is_sane, "`replaying` outside a stall, or not out of its positions", s, n.__repr__)
     if len(s["ask"]["prompt"]) * truth.position_s * truth.n < LONG_PREFILL_S:
         return

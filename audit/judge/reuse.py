@@ -5,7 +5,7 @@ from os.path import commonprefix
 
 from verdict import Verdict
 
-from .needs import Json, is_verified, notices, unverified
+from .needs import Json, notices
 from .truth import Truth
 
 
@@ -31,9 +31,6 @@ def judge_one(v: Verdict, truth: Truth, s: Json, earlier: list[Json]) -> None:
     if any("interventions" in it["ask"] for it in (s, *earlier)):
         alike = max((shared(s, other) for other in earlier if other["ask"].get("interventions") == s["ask"].get("interventions")), default=0)
         v.hold("100", cached <= alike, "it reused the KV cache of other interventions", s, lambda: f"{cached}, not {alike}")
-    if is_verified(s):
-        confirmed = max((shared(s, other) for other in earlier if is_verified(other) and unverified(other) <= unverified(s)), default=0)
-        v.hold("88", cached <= confirmed, "it verified blocks on unverified KV cache", s, lambda: f"{cached}, not {confirmed}")
     if s["tokens"] and (routes := notices(s, "route")):
         # A chain's longest hop must spend its emulated delay on each position that is new to a key.
         blocks = min(max(hi - lo for _, lo, hi in route["chain"]) for route in routes)

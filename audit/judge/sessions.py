@@ -4,7 +4,7 @@ import bisect
 import re
 
 from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, STALE_S
-from .needs import Json, Spells, is_verified, need_of
+from .needs import Json, Spells, is_verified, need_of, self_witnessed
 from .room import cramped, why_busy
 from .spells import clip, closed, minus
 from .truth import Truth
@@ -420,17 +420,16 @@ def judge_routes(v, truth, s, asleep):
             for peer, a, b in n["chain"]
             if peer not in posers
         )
-        v.hold(
-            "12", edges[::2] == edges[1::2] and held, "a route that is not a whole chain of holders", s, lambda: str(n)
-        )
+        is_chain = edges[::2] == edges[1::2] if n["event"] == "route" else edges == sorted(edges)
+        v.hold("12", is_chain and held, "a route that is not a whole chain of holders", s, lambda: str(n))
     if need_of(s) == 2:
         for i, n in enumerate(chains):
             if n["event"] == "route" and (i + 1 < len(chains) or s["outcome"] == "done"):
                 witness = chains[i + 1] if i + 1 < len(chains) and chains[i + 1]["event"] == "witness" else None
                 v.hold(
                     "22",
-                    witness and not {h[0] for h in n["chain"]} & {h[0] for h in witness["chain"]},
-                    "no witness, or one that shares a peer with the route",
+                    witness and not self_witnessed(n, witness),
+                    "no witness, or one that shares a peer with its hop",
                     s,
                     lambda: f"at {n['at']:.1f}",
                 )

@@ -141,7 +141,7 @@ FORGERIES: dict[str, list[tuple[str, str, str, Callable[[Json], object]]]] = {
         ("long_silence", "36", "no `waiting`", lambda r: delay(finished(r, "stream"), -2, 30)),
         ("forgotten_identity", "54", "wrong identity", forgotten_identity),
         ("leaked_session", "37", "still held", lambda r: wrong_answer(r, "37")),
-        ("own_witness", "22", "both chains", own_witness),
+        ("own_witness", "22", "shares a peer", own_witness),
         ("lone_token", "23", "had one holder", lone_token),
         ("unconfirmed_tokens", "23", "no second holder can have", unconfirmed_tokens),
         ("slander", "24", "liar", lambda r: finished(r)["notes"].append({"event": "liar", "peer": "honest", "at": r["end"], "after": 0})),

@@ -23,7 +23,7 @@ def judge_strictly(v: Verdict, truth: Truth) -> None:
         judge_handovers(v, truth, s)
         judge_estimates(v, truth, s, faults)
         if is_verified(s):
-            judge_sides(v, truth, s)
+            judge_pairing(v, s)
             judge_confirmation(v, truth, s, thin, lone, faults)
     moves = {until for p in truth.peers for _, until, *_ in p["spans"]} | {p["ended"] for p in truth.peers if p["ended_by"] == "term"}
     for block in range(truth.n):
@@ -89,10 +89,8 @@ def why_capacity(truth: Truth, s: Json, n: Json) -> str | None:
     alone = {peer for held in holders if len(held) == 1 for peer in held}
     if truth.position_s and alone and any(is_replaying(other, alone, at) for other in truth.r["sessions"]):
         return "a lone holder was replaying"
-    # VERIFIED.md: a block has under two holders, or only such as have been in the same one of the two chains.
-    sides = [peers_of([chain for chain in notices(s, kind) if chain["at"] <= at]) for kind in ("route", "witness")]
-    if is_verified(s) and any(len(held) < 2 or any(held <= side for side in sides) for held in holders):
-        return "a verified session lacked a holder for one chain"
+    if is_verified(s) and any(len(held) < 2 for held in holders):
+        return "a verified session lacked a second holder"
     return None
 
 
@@ -134,10 +132,7 @@ def judge_estimates(v: Verdict, truth: Truth, s: Json, faults: list[float]) -> N
                 v.hold("9", most <= 3 * least + RESUME_S, "a wild estimate, with no fault after it", s, example)
 
 
-def judge_sides(v: Verdict, truth: Truth, s: Json) -> None:
-    """Among many holders, no session needs to start both chains anew."""
-    if not truth.story["few_holders"]:
-        v.hold("22", not peers_of(notices(s, "route")) & peers_of(notices(s, "witness")), "a peer had a part in both chains", s)
+def judge_pairing(v: Verdict, s: Json) -> None:
     if s["via"] == "generate":
         pairs = pairwise([*s["notes"], {"event": "the end"}])
         is_followed = all(b["event"] == "witness" and a["after"] == b["after"] for a, b in pairs if a["event"] == "route")

@@ -1,12 +1,13 @@
 """Verifying by default: each block of each token has a witness, or the answer names it, and then it had no second holder."""
 
+from collections import defaultdict
 from itertools import pairwise
 from math import ceil
 
 from verdict import Verdict
 
-from .limits import ADVERT_S, AWAY_S, FOREVER, SLACK_S, STALE_S, UNNOTICED_S
-from .needs import Json, blocks_in, is_verified, notices, unverified
+from .limits import ADVERT_S, AWAY_S, FOREVER, MOST_LATE_TOKENS, SLACK_S, STALE_S, UNNOTICED_S
+from .needs import Json, blocks_in, is_verified, notices, self_witnessed, unverified
 from .truth import Truth
 
 
@@ -17,21 +18,30 @@ def judge_verifying(v: Verdict, truth: Truth, s: Json) -> None:
         judge_fallback(v, truth, s)
         judge_survivors(v, truth, s)
     elif is_verified(s):
+        judge_witnesses(v, s)
         v.hold("86", not unverified(s), "a session that asked to be verified fell back", s)
     elif s["tokens"] and s["via"] != "whole":
         v.hold("87", not notices(s, "witness"), "a witness, although verifying is off", s)
 
 
 def judge_witnesses(v: Verdict, s: Json) -> None:
-    """The chains that were in force at a token are the last before it."""
-    for index in sorted({n["after"] for n in notices(s, "route", "witness") if n["after"] < len(s["tokens"])}):
+    """The chains that were in force at a token are the last before it. A peer that has left them may have confirmed some more."""
+    confirms_until: dict[int, dict[str, int]] = defaultdict(dict)
+    witnessed_until: dict[int, int] = {}
+    chains = notices(s, "route", "witness")
+    for index, end in pairwise([*sorted({n["after"] for n in chains if n["after"] < len(s["tokens"])}), len(s["tokens"])]):
         last = {n["event"]: n for n in s["notes"] if n["after"] <= index}
-        told = blocks_in(last.get("unverified", {}).get("blocks", []))
-        route, witness = (
-            {peer for peer, *span in last.get(kind, {}).get("chain", []) if blocks_in([span]) - told} for kind in ("route", "witness")
-        )
-        is_confirmed = bool(witness) and not route & witness and last["witness"]["after"] == index
-        v.hold("84", not route or is_confirmed, "blocks that were not named had no witness of their own", s, f"token {index}".format)
+        for peer, lo, hi in (hop for n in chains if n["after"] == index for hop in n["chain"]):
+            for block in range(lo, hi):
+                confirms_until[block][peer] = end + MOST_LATE_TOKENS
+        shown = blocks_in(hop[1:] for n in notices(s, "witness") if n["after"] == index for hop in n["chain"])
+        witnessed_until |= dict.fromkeys(shown, end + MOST_LATE_TOKENS)
+        route, witness = last["route"], last.get("witness", {"chain": [], "after": None})
+        blocks = blocks_in(hop[1:] for hop in route["chain"]) - blocks_in(last.get("unverified", {}).get("blocks", []))
+        have_two = all(sum(end <= until for until in confirms_until[block].values()) >= 2 for block in blocks)
+        have_witnesses = have_two and all(end <= witnessed_until.get(block, 0) for block in blocks)
+        is_confirmed = witness["after"] == index and have_witnesses and not blocks & self_witnessed(route, witness)
+        v.hold("84", not blocks or is_confirmed, "blocks that were not named had no witness of their own", s, f"token {index}".format)
 
 
 def judge_telling(v: Verdict, truth: Truth, s: Json) -> None:

@@ -13,7 +13,7 @@ from network import ROUTER
 from .common import world
 
 INTRUDER = pathlib.Path(__file__).parent.parent / "intruder"
-# SECURITY.md gives unread data 128, 256 and 32 MiB. The rest is for the connections themselves, and the allocator.
+# The table of defences gives unread data 128, 256 and 32 MiB. The rest is for the connections themselves, and the allocator.
 GROWTH_MB = 640
 
 

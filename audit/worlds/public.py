@@ -172,9 +172,9 @@ async def replace(w: World, name: str) -> None:
 
 
 async def follow_up(w: World, gateway: str) -> None:
-    """Only the first may reuse KV cache. The judge sees to the second."""
+    """A verified turn follows a verified one, and an ordinary one."""
     turns: list[Json] = []
     for first in ({}, {"verify": False}):
         s = await w.call(gateway, w.ask(10, 200, **first))
         turns.append(await w.call(gateway, {**w.ask(10), "prompt": s["ask"]["prompt"] + s["tokens"] + [7]}))
-    w.expect("88", "a verified follow-up was computed from its start", cached_tokens(turns[0]) >= 200, True)
+    w.expect("115", "a verified follow-up was computed from its start", [cached_tokens(it) >= 200 for it in turns], [True, True])

@@ -11,7 +11,7 @@ But a holder that is only late has stalled nobody, and still has their KV caches
 **Fix.** No herd is expected while a holder of those blocks is only silent, and has answered within 2 s (`has_stalled_others` in `protocol/src/client/pipeline/reconcile.rs`).
 
 **Tried.** Keeping the newcomer's chain as well, while its holder had only just missed an answer, mended world 3916 too. It was not taken. With it world 79 failed for another reason:
-a verified session [started anew](../bridges.md#left-to-do) for one late answer.
+a verified session [started anew](../bridges.md) for one late answer.
 
 **Test.** `so_does_it_in_thousands_of_further_worlds` in `crates/protocol/tests/strangers/random_worlds.rs`. It shows this bug only with some draws.
 

@@ -1,6 +1,8 @@
-# In a storm, a newcomer can pass a session that starves
+# Amid many failures, a newcomer can pass a session that has waited over 10 s for room
 
 **Status:** open (admission)
+
+**Only** in rare cases.
 
 **How it showed.** The fuzzer: seeds 620443 and 621401 with `--drafts --real-transport --patient`, and 630029 with `--drafts --liars --where-possible
 --patient`.

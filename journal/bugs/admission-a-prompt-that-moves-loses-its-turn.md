@@ -2,6 +2,8 @@
 
 **Status:** open (admission)
 
+**Only** on slow machines or links.
+
 **Found by** the fuzzer: seed 910371 with `--drafts --real-transport --patient`, and 920026 with `--drafts`.
 
 **How it showed.** First tokens came after 776 and 70 s, where those worlds' costs allow 633 and 64 s. Both prompts showed their progress.

@@ -2,6 +2,8 @@
 
 **Status:** open (admission)
 
+**Only** on slow machines or links.
+
 **How it showed.** In an attack on [P3b](p3b-overlapping-spans.md)'s fix and on [the turning down of late chains](admission-prefills-begun-in-vain.md). An idle token takes 2.9 s, four requests come at once, and three more in
 the next minute. Refusals had been 21 to 25%, most of them at 28 s with the prefill begun. They are now 41 to 43%, nearly all at 14 s.
 

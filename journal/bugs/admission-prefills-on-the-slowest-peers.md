@@ -2,6 +2,8 @@
 
 **Status:** open (admission)
 
+**Only** on slow machines or links.
+
 **How it showed.** In the world of [P3](p3-prefills-starve.md) with an idle token of 4.8 s, the longest wait was 9.9 to 11.7 s on three seeds. It had been 17 s.
 
 **Cause.** A step can just miss a batch at every hop, and then takes twice its idle time with no prefill at all. With three hops of 2 s, a step that comes just after another

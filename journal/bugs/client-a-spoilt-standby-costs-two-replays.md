@@ -1,6 +1,6 @@
 # A standby that once computed wrongly costs two replays
 
-**Status:** open (waits)
+**Status:** fixed
 
 **How it showed.** In `liars:real:1` at 9d86995d, a verified session of 1,540 positions waited 18 s after a rig left. No token was wrong.
 
@@ -8,11 +8,9 @@
 compares the first new one with its hash chain, so the fault showed only then. The laptop passed the known-answer test, being honest again, and so the whole side began anew (`Verifier::retry`). Its new chain had
 a rig that was ten times slower than usual, and lost another on the way.
 
-**Tried.** Nothing yet. A standby could tell its client the running hash of its outputs, to be compared with the hop's own at that position. That would find it before it is needed, and takes a change to the wire.
-Replacing only the hops that joined since the last agreed token would shorten the second replay, but the first alone leaves it under 4 s.
+**Fix.** [Witnesses](../one-pipeline.md). A spare that is called on answers for the last confirmed position, so it is outvoted at its first receipt, and only it is replaced.
+An ordinary session still begins anew.
 
-**Test.** `a_standby_that_once_computed_wrongly_costs_no_second_replay` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. Its world waits 13 s, and 6 s without the lie.
+**Test.** `a_standby_that_once_computed_wrongly_costs_no_second_replay` in `crates/lab/tests/simulation/known_issues/waits.rs`. With two pipelines its world waited 13 s, and 6 s without the lie.
 
 **Cost.** None.
-
-**Known issue.** A standby's wrong results are found only once it has taken over. A long session may then need two replays, and wait for over 10 s.

@@ -29,6 +29,7 @@ the machines' tunnel was at fault, but does not prove it. **And after a cut of 5
 In one log the first answer on a new connection took three round trips. A guess is that Linux starts with a window of one segment after repeated SYNs, which is not modelled. Left to try: replace a connection that has come back only if it is behind.
 
 On 35 machines, a heal with 1,580 sessions beyond the cut took 86 s. Most of that was the clients' own planning, and it [now takes 22 s](../three-times.md), on machines that their dials saturate.
+On one machine, clients with two fifths of a core for 170 sessions [need 6 to 8 s](../swamped-heals.md), where they needed 22 to 44.
 
 **Test.** `tests/test_cut.py` holds a small region's real cut to the 10 s, and passes. `so_do_cuts_that_flap` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 

@@ -2,6 +2,8 @@
 
 **Status:** open (waits)
 
+**Only** on slow machines or links.
+
 **How it showed.** `shared-cores.toml` had waits of up to 12.7 s on some seeds. In the test's world one seed of 40 had a wait of 10.8 s, where 16 had.
 
 **Cause.** Most of it was [the excusing of a dead peer](k11b-a-late-client-excuses-the-dead.md). In what is left, the client gets the core only every one or two

@@ -1,6 +1,8 @@
-# K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up
+# K12. A repair can take over 10 s if its peer has just been very slow, or several distant holders die together
 
 **Status:** open (waits)
+
+**Only** in rare cases.
 
 **How it showed.** In `row-of-dead-peers.toml` twelve fast holders vanish, 400 to 800 ms away, and one slow holder is left. On 32 of 100 seeds a session waited over 10 s, up to 13.7 s.
 In the fuzzer's seed 6750 three holders are dead, and the fourth begins to leave before the session has come to it. In 403322 a batch of 2.3 s begins in a spell of 100 times, and a session waits 210 s.

@@ -1,6 +1,8 @@
-# K14e. In rare storms a notice is still false or late
+# K14e. A client that is short of CPU can say `no_holder` late, or for too long
 
 **Status:** open (notices)
+
+**Only** on slow machines or links.
 
 **How it showed.** In 7 of the fuzzer's seeds `1000000..1020000`, and 11 of the next 20,000 with `--patient`. About half say `no_holder` over 5 s into a hole. Most
 others say it while every block has a holder. Two say `repairing` of a chain that is sound.
@@ -25,6 +27,7 @@ What is left:
   among a dozen holders, or one that moves, up to a second late (2112168, 1000987).
 - In `hole-and-late-clients.toml` about one run in two hundred tells its hole late, by 40 and 112 ms in the two that were looked at. The test of its first 40 seeds so fails with `REDRAW=2`.
   `a_client_that_is_short_of_cpu_always_tells_a_hole_within_five_seconds` goes on to further seeds, and is expected to fail.
+  Since [a late client dials less](../swamped-heals.md), one of about 1,200 seeds did. That is so rare that a change of the draws may leave none among the test's 2,960.
 - Of 59 holders behind a cut, one outlives it, and gossip does not name it (2118552). The client asks four a second, so it goes on saying `no_holder` for up to 15 s.
 - In 1017857 `no_holder` is still said 5 s after a long hole has ended. It was not traced.
 

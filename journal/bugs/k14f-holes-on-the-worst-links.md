@@ -1,6 +1,8 @@
-# K14f. A hole is still told late on the worst links
+# K14f. Where all holders are most of a second away, `no_holder` can take over 5 s
 
 **Status:** open (notices)
+
+**Only** on slow machines or links.
 
 **How it showed.** A hundred holders, 700 to 1,100 ms away, freeze together. On 30 seeds `no_holder` came late 8 times, before [K14d](k14d-a-hole-among-distant-holders.md) and after it.
 And in `thin-downlink.toml` with `real_transport` it came late 23 times on 15 seeds, where it was 316 before [K14b](k14b-hole-behind-a-full-downlink.md).

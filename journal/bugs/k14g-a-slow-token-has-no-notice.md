@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** on slow machines or links.
+
 **How it showed.** In `blinking-slow-holder.toml`, on each of 12 seeds: waits of up to 6 s had no notice. [K14](w4-k14-false-and-missing-no-holder.md) had named this, with no test.
 
 **Cause.** Where even idle peers need over 4.5 s for a token, a step is taken for progress until three times its prediction (`stall::slow_after`). Otherwise each token of a slow

@@ -6,7 +6,7 @@
 two honest chains beside them, the pause is 23 s. Not measured again: packet loss is not seen within a region, or on one path among good ones; hostile clients slow a swarm badly;
 a small swarm's hole took 54 s to close ([sliding.md](../sliding.md)); and after a short cut a third of the peers are hidden from their own side for a moment.
 
-**Cause.** A liar that passes the test shows only in a dispute, and a session holds at most three chains at a time. Each new one costs a whole replay, and may be a liar's again.
+**Cause.** A liar that passes the test shows only in a dispute, which calls one further holder at a time. Each costs a replay of the disputed blocks, and may be a liar again.
 For the loss, `PathProber` (`protocol/src/health/path_prober/`) gives one figure for all far paths ([loss.md](../loss.md)).
 
 **Tried.** [Loss in a swarm's first half minute](k17b-a-young-swarm-s-lossy-path.md) is mended. Nothing was tried for the rest.

@@ -1,6 +1,8 @@
-# K18b. A far client takes over 10 s to leave a standby that does no work
+# K18b. A far client takes over 10 s to leave a hostile standby that does no work
 
 **Status:** open (waits)
+
+**Only** in rare cases.
 
 **How it showed.** In [K18](k18-a-standby-overstates-its-rows.md)'s world, where every round trip takes 600 ms, once its waits were measured. A standby that takes no rows and admits that cost 10.9 to 12.9 s.
 One that answers only pings once it is called on cost 13.5 s.

@@ -1,6 +1,6 @@
 # K20. A dispute that nobody can decide may be called a repair
 
-**Status:** open (waits)
+**Status:** fixed
 
 **Found by** the fuzzer, with `--liars --where-possible`: seed 831365, and seed 2072 with `--cache-ends --drafts`.
 
@@ -10,8 +10,6 @@ In 831365 both holders, which are slow, lied for 15 s. An answer waited as long,
 **Cause.** [Two chains that differ](verifying-a-dispute-has-no-end.md) rest for up to a minute.
 A session says that it lacks a holder only once a new try has failed, which takes long on slow peers.
 
-**Tried.** An answer like that of 2072 [now ends](../contradictions.md). Left to try for the other: name the lack as soon as the test shows that holders differ.
+**Fix.** An answer like that of 2072 [now ends](../contradictions.md). With [witnesses](../one-pipeline.md) a session lacks a third holder from the moment that two differ, and says so. The other seed then passes in all 150 draws.
 
-**Test.** `a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail.
-
-**Known issue.** On slow peers that disagree, a wait of over 10 s may be called `repairing`.
+**Test.** `a_dispute_between_slow_holders_that_both_lie_is_not_called_a_repair_for_long` in `crates/lab/tests/simulation/known_issues/seeds.rs`.

@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** in rare cases.
+
 **How it showed.** As the cost of [an earlier fix](client-a-nan-while-a-holder-is-away.md). A session with one chain gets a NaN, and some block's only other holder is silent. The error comes when that holder's advert expires.
 
 **Cause.** Until another holder has computed the blocks, the client gets the very same messages from a damaged model as from a faulty peer. In the second case the answer can still be finished.

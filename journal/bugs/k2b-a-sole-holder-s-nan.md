@@ -4,7 +4,7 @@
 
 **How it showed.** The session ends with the error that the model gives no number, which is false if the peer made the NaN up.
 
-**Cause.** With one holder, its NaN and the model's look the same. The default of a public swarm does not help: both chains pass through that holder, so both give the NaN.
+**Cause.** With one holder, its NaN and the model's look the same. The default of a public swarm does not help: that holder has no witness.
 
 **Tried.** No fix can tell them apart: see [K1b](k1b-a-hop-computes-wrongly.md). The session could stall until a second holder comes, as it does for a
 mismatch. But a damaged model would then hang for ten minutes in every small swarm, where an error is promised, and

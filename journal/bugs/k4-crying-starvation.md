@@ -1,4 +1,4 @@
-# K4. A stranger who says that it starves keeps newcomers off a peer that is in use
+# K4. A stranger who claims to be waiting for room can keep new sessions off a peer
 
 **Status:** open (strangers)
 

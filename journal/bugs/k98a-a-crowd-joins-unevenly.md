@@ -2,6 +2,8 @@
 
 **Status:** open (other)
 
+**Only** in rare cases.
+
 **Found by** other draws of a test of [placement](../placement.md), which failed with 3 of `REDRAW=1` to `40`.
 
 **How it showed.** Sixty equal peers have room for five holders of each block. After 25 s some blocks had three, or seven. Every block was held, and no promise broke.

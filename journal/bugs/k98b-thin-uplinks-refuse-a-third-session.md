@@ -1,6 +1,8 @@
-# K98b. On thin uplinks a third session is sometimes refused
+# K98b. On uplinks of 1 Mbit/s, a third session is sometimes refused
 
 **Status:** open (admission)
+
+**Only** on slow machines or links.
 
 **Found by** other draws of the test of [thin uplinks](../thin-links.md), which failed with 2 of `REDRAW=1` to `16`.
 

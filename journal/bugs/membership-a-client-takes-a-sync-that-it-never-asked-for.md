@@ -1,4 +1,4 @@
-# A client takes an answer to a sync that it never asked for
+# A stranger can delay a client by telling it that honest peers are down
 
 **Status:** open (strangers)
 

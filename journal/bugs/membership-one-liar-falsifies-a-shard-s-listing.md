@@ -1,4 +1,4 @@
-# One liar can falsify its shard in a listing
+# Among over 1,024 peers, one liar can hide or invent peers in `relay status`
 
 **Status:** open (strangers)
 

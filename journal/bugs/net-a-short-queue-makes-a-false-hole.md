@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** on slow machines or links.
+
 **Found by** an independent test of [swarms at their defaults](../defaults-under-faults.md).
 
 **How it showed.** Idle peers with no `--bandwidth` had uplinks of 1 Mbit/s behind queues of 50 ms, and a prompt's rows took 41 s on each. With one holder for each block, 4 sessions of 4 were told `no_holder`, and one of them was refused.

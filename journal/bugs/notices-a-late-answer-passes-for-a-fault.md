@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** in rare cases.
+
 **Found by** the fuzzer with `--drafts --real-transport`: seeds 912113 and 912169 of 5,000 with `--patient`, and 941127 and 941207 of 2,000 with `--late`.
 
 **How it showed.** Two sessions were told `repairing` although their chains stayed sound, and two `no_holder` with no hole in the last 5 s.

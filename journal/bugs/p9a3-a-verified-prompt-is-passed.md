@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** in rare cases.
+
 **How it showed.** After [P9a2](p9a2-a-verified-prompt-loses-a-holder.md) and [P9b](p9b-verified-capacity.md), in 5 of about 20,000 seeds of the fuzzer in which no session was passed before: 2110869,
 2113243, 2202956, 2211240 with `--patient`, and 2230988 without gossip.
 

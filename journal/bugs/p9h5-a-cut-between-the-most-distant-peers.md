@@ -2,6 +2,8 @@
 
 **Status:** open (notices)
 
+**Only** on slow machines or links.
+
 **How it showed.** In the world of [P9h2](p9h2-a-cut-between-very-distant-peers.md), with round trips of 800 ms. On each of 20 seeds a session was told `capacity`. The longest wait was 8.5 s.
 
 **Cause.** A link counts as cut once its reader has waited a second beyond a dial, which here is 3.4 s. The poll that sets that off and the one that reports it add 2 s, so the wait has been given its reason by then.

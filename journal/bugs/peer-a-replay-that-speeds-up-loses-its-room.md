@@ -2,6 +2,8 @@
 
 **Status:** open (admission)
 
+**Only** in rare cases.
+
 **How it showed.** A replay of 3,000 positions in a KV cache of 4,096 came at one row a second for 200 s, and then at 200. Newcomers had been let into the room that it was
 not to need for long, and it was evicted.
 

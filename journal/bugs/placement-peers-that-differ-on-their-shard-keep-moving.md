@@ -2,6 +2,8 @@
 
 **Status:** open (other)
 
+**Only** in rare cases.
+
 **Found by** further seeds of [the world of small shards](k105-small-shards-never-settle.md). One of 26 shows it, before placement had one score and after.
 
 **How it showed.** On seed 12, 210 idle peers made over 100 moves in 180 s. No promise broke.

@@ -1,4 +1,4 @@
-# S12b. A stranger who has a block can boast of its KV cache
+# S12b. A stranger who lies about its KV cache can make honest holders refuse most new sessions
 
 **Status:** open (strangers)
 

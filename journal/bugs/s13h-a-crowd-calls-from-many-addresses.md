@@ -1,4 +1,4 @@
-# S13h. A crowd that calls once, from many addresses, is passed on for minutes
+# S13h. A stranger with dozens of addresses can delay sessions by having invented peers passed on for minutes
 
 **Status:** open (strangers)
 

@@ -2,6 +2,8 @@
 
 **Status:** open (admission)
 
+**Only** on slow machines or links.
+
 **How it showed.** `scale::nor_with_round_trips_a_hundred_times_longer_as_well` failed once messages had other sizes. Of seeds 1 to 40, run for 960 s each, only the test's seed 3 showed it.
 
 **Cause.** The only near holder of a block had a backlog. A newcomer that has been turned away gave up after 14 s, and the far holders' first answers were still on their way.

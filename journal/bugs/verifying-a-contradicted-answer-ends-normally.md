@@ -12,6 +12,6 @@ An honest recruit was overruled likewise. Where the answer did not go back, it w
 **Fix.** `client/verify/contradiction.rs`: a hop that another holder has contradicted is out, until a chain without it has reproduced the tokens or the other is shown to be wrong. See [the design](../contradictions.md).
 
 **Test.** `an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder` and `no_answer_that_has_been_contradicted_waits_for_good` in `crates/lab/tests/simulation/faulty_holders.rs`, and
-the tests from `a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it` on in `crates/protocol/tests/strangers/successors.rs`.
+the tests from `an_heir_that_contradicts_the_answer_ends_it_soon` on in `crates/protocol/tests/strangers/successors.rs`.
 
 **Cost.** A newcomer that computes wrongly ends a right answer, unless the test [convicts it](../true-answers.md).

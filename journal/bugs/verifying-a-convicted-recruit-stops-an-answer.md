@@ -10,6 +10,6 @@
 
 **Fix.** It takes the test while it catches up, and is dismissed if it fails. If it fails later, and the block has no other holder, the earlier sole holder goes on alone.
 
-**Test.** `a_recruit_that_fails_the_known_answer_test_stops_no_answer` in `crates/lab/tests/simulation/sole_holders.rs`.
+**Test.** `a_returning_witness_that_fails_the_known_answer_test_stops_no_answer` in `crates/lab/tests/simulation/sole_holders.rs`.
 
 **Cost.** A later conviction costs a [cold replay](k7-cold-replay.md) of one hop: 9 to 13 s with real processes and 2,800 positions. Where no two holders have given the session the same answers, nothing shows who is wrong, and it still waits.

@@ -10,6 +10,6 @@
 
 **Fix.** Only the room for the rest of the answer counts. For a while a recruit that contradicted the tokens was also done without, which [ended wrong answers normally](verifying-a-contradicted-answer-ends-normally.md).
 
-**Test.** `a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains` in `crates/protocol/tests/strangers/successors.rs`.
+**Test.** `a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_it` in `crates/protocol/tests/strangers/successors.rs`.
 
 **Cost.** A recruit that is needed may start later.

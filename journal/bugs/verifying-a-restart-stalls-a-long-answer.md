@@ -10,7 +10,7 @@
 
 **Fix.** A session under way does not fall back on a holder that cannot cache it twice. One that outgrows it later waits for the second holder, and takes that back at once.
 
-**Test.** `an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back` in `crates/protocol/tests/strangers/survivors.rs`.
+**Test.** `an_answer_that_the_survivor_can_cache_only_once_goes_on_with_it` in `crates/protocol/tests/strangers/survivors.rs`.
 
 **Cost.** Such an answer waits while the second holder is away. If that has left, and has not said within 8 s of the stall that it returns, the answer ends with an error.
 

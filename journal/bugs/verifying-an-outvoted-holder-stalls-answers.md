@@ -1,15 +1,13 @@
 # An outvoted holder beside one sound holder stalls answers
 
-**Status:** open (waits)
+**Status:** fixed
 
 **How it showed.** Two holders outvoted a faulty third in the known-answer test, and one of the two left. Answers at a public swarm's default then waited for a second holder for as long as the faulty one stayed.
 On real processes the same showed with only two holders, of which one turned faulty in mid-run and was convicted by the answers that both had given before.
 
 **Cause.** Two strangers could frame an honest holder, so one that only others have outvoted still counts as a second holder. No session may use it, and none goes on without it.
 
-**Tried.** A session with [witnesses](../receipts.md) that lacks a holder has its client work out the answer that the convict got wrong. If that proves it wrong, the block goes on unverified, after a pause of about 6 s.
-Two pipelines are left as they are, since a test of theirs demands the wait.
+**Fix.** A session with [witnesses](../receipts.md) that lacks a holder has its client work out the answer that the convict got wrong. If that proves it wrong, the block goes on unverified, after a pause of about 6 s.
+Under `--verify` it still waits.
 
-**Test.** `an_answer_goes_on_with_one_sound_holder_beside_one_that_has_been_outvoted` in `crates/lab/tests/simulation/faulty_holders.rs`, expected to fail. The one after it passes.
-
-**Known issue.** While a block has only one sound holder and one that others have outvoted, answers at a public swarm's default wait. Stop the faulty peer, or add a holder.
+**Test.** `an_answer_goes_on_with_one_sound_holder_beside_one_that_has_been_outvoted` in `crates/lab/tests/simulation/faulty_holders.rs`.

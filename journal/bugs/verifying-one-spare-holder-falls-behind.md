@@ -1,6 +1,6 @@
 # With three holders and several long answers, a loss still costs cold replays
 
-**Status:** open (waits)
+**Status:** fixed
 
 **Found by** running the test of [one loss that restarted both chains](verifying-one-loss-restarts-both-chains.md) again, on a machine that was short of CPU.
 
@@ -8,8 +8,6 @@
 
 **Cause.** After the kill only the lost hop was replaced, but its standby had a third of the positions. After the SIGTERM both chains began again from the first token. Going by the routes, the other chain had by then used both holders that stayed.
 
-**Tried.** Nothing beyond that entry's fix.
+**Fix.** [Witnesses](../one-pipeline.md). The third holder keeps one spare for a session, where it kept a standby for each chain, and no leaver makes a session start anew. It has not been run again on real processes.
 
-**Test.** `so_do_six_long_answers` in `crates/lab/tests/simulation/public_repairs.rs`, expected to fail.
-
-**Known issue.** Where a block has just three holders and they serve several long verified answers, losing or stopping one can make the newest wait up to 30 s. A fourth holder avoids that.
+**Test.** `six_long_answers_with_one_holder_to_spare_outlive_a_loss_in_time` in `crates/lab/tests/simulation/public_repairs.rs`.

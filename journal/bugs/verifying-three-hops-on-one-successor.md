@@ -1,6 +1,6 @@
 # A successor that is given three hops of one chain refuses one for good
 
-**Status:** open (waits)
+**Status:** fixed
 
 **Found by** the fuzzer: seed 2072 with `--liars --where-possible --cache-ends --drafts`, in 2 of 150 draws.
 
@@ -8,8 +8,7 @@
 
 **Cause.** Successors are chosen block by block, and each block is reserved for its holder, so no plan can join the hops. Why the peer refuses was not traced. The session had no dispute.
 
-**Tried.** Nothing yet.
+**Fix.** A peer keeps two rows for each position of its KV cache, which is too few for three long replicas, and that was probably the refusal. A session now counts its replicas on a sole holder (`SoleHolders::room_on`).
+The seed now passes in all 150 draws.
 
-**Test.** `an_answer_whose_successor_has_three_of_its_hops_goes_on` in `crates/lab/tests/simulation/known_issues/seeds.rs`, expected to fail.
-
-**Known issue.** An unverified answer in a public swarm that has changed holders several times can wait under `capacity` until `--stall-timeout`, if one peer has come to hold three separate parts of its chain.
+**Test.** `an_answer_whose_successor_has_three_of_its_hops_goes_on` in `crates/lab/tests/simulation/known_issues/seeds.rs`.

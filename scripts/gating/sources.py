@@ -25,6 +25,7 @@ BUILD_VARIABLE = re.compile(
 )
 BUILD_TABLES = ["build", "env", "profile", "target"]
 INCLUDED_FILE = re.compile(r'(?:include(?:_str|_bytes)?!\(\s*|#\[path = )"([^"]+)"')
+MODULE_DOCS = re.compile(rb"\A(//!.*\n|\n)*")
 
 
 @dataclass(frozen=True)
@@ -52,7 +53,7 @@ def read(root: Path) -> Sources:
     files = {path: path.stat().st_ctime_ns for path in [*code, *manifests, *configs, root / "Cargo.lock"]}
     digest = digest_of(
         sorted(line.replace(str(root), "") for line in packages),
-        {os.path.relpath(path, root): path.read_bytes() for path in code},
+        {os.path.relpath(path, root): _code(path) for path in code},
         {os.path.relpath(path, root): _manifest(path) for path in manifests},
         [table for path in configs for table in tomllib.loads(path.read_text()).items() if table[0] in BUILD_TABLES],
         {name: value for name, value in os.environ.items() if BUILD_VARIABLE.fullmatch(name)},
@@ -80,6 +81,11 @@ def _packages(root: Path) -> set[str]:
 def _included_by(path: Path) -> Iterator[Path]:
     for name in INCLUDED_FILE.findall(path.read_text(errors="replace")):
         yield from _files((path.parent / name).resolve())
+
+
+def _code(path: Path) -> bytes:
+    """Without the description that a Rust file begins with, which changes no history."""
+    return MODULE_DOCS.sub(b"", path.read_bytes()) if path.suffix == ".rs" else path.read_bytes()
 
 
 def _manifest(path: Path) -> dict[str, object]:

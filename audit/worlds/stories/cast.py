@@ -32,8 +32,6 @@ class Setting:
     slowness: Sequence[int] = (1,)
     # By default, enough for one peer alone to hold every session.
     cache_positions: int = 200_000
-    # Whether so few peers hold each block that VERIFIED.md lets a peer change chains.
-    few_holders: bool = True
 
 
 class Cast:

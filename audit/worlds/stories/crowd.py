@@ -26,7 +26,6 @@ class Crowd(Story):
         gateways=2,
         step_ms=20,
         full_load=300,
-        few_holders=False,
     )
     must_meet = ("hole", "lone holder", "stall for capacity", "witness", "leaver", "old disk", "empty disk", "status")
 

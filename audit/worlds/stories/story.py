@@ -40,7 +40,7 @@ class Story(Cast):
         # Once it is cancelled, nobody asks again.
         self.closing: asyncio.Future[None] = asyncio.Future()
         w.story.update(tight=[], short=[], acts=[], is_told=False, must_meet=self.must_meet)
-        w.story.update(full_load=self.setting.full_load, few_holders=self.setting.few_holders)
+        w.story.update(full_load=self.setting.full_load)
 
     def start_load(self) -> None:
         """By default the first act finds an idle swarm."""

@@ -9,6 +9,8 @@ use std::ffi::{CStr, c_char};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::{env, fs, ptr, slice};
 
+const IS_INTEGRATED: i32 = 18;
+
 const INVALID_VALUE: i32 = 1;
 const OUT_OF_MEMORY: i32 = 2;
 const NO_DEVICE: i32 = 100;
@@ -57,9 +59,10 @@ fn miscompile(ptx: &str) -> String {
 /// Some software drivers end a loop after so many turns. This one does so where only long rows or long contexts come that far.
 fn most_turns(kernel: &Kernel) -> usize {
     let is_product = || kernel.code.iter().any(|it| matches!(it.operation, Operation::Multiply(_)));
+    let attends = ["values", "attend"].iter().any(|it| kernel.name.starts_with(it));
     match () {
-        () if has_fault("cuts loops") && is_product() => 24,
-        () if has_fault("cuts attention") && kernel.name.starts_with("values") => 8,
+        () if has_fault("cuts loops") && is_product() && !attends => 24,
+        () if has_fault("cuts attention") && attends => 8,
         () => usize::MAX,
     }
 }
@@ -120,8 +123,9 @@ calls! {
     }
 
     // Only the major compute capability is asked for.
-    fn cuDeviceGetAttribute(value: *mut i32, _attribute: i32, _device: i32) -> Status {
-        *value = 8;
+    fn cuDeviceGetAttribute(value: *mut i32, attribute: i32, _device: i32) -> Status {
+        // The only other that is asked for is the major capability.
+        *value = if attribute == IS_INTEGRATED { has_fault("integrated").into() } else { 8 };
         Ok(())
     }
 
@@ -152,6 +156,9 @@ calls! {
 
     fn cuMemGetInfo_v2(free: *mut usize, total: *mut usize) -> Status {
         (*free, *total) = (capacity() - memory().used, capacity());
+        if has_fault("integrated") {
+            *free = 0;
+        }
         Ok(())
     }
 
@@ -167,6 +174,14 @@ calls! {
 
     fn cuMemFree_v2(address: u64) -> Status {
         memory().free(address);
+        Ok(())
+    }
+
+    fn cuMemHostRegister_v2(_start: usize, _bytes: usize, _flags: u32) -> Status {
+        Ok(())
+    }
+
+    fn cuMemHostUnregister(_start: usize) -> Status {
         Ok(())
     }
 

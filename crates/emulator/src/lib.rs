@@ -10,7 +10,7 @@
 //! - `EMULATOR_MEMORY`: the device's bytes of memory. Several numbers, with commas between, make several devices.
 //! - `EMULATOR_FAULT`: a file that says, at any time, what is wrong with the device: `absent`, `lost`, `full` or `inexact`.
 //!   Its compiler may be wrong too: `flushes floats`, `flushes halves`, `cuts loops` or `cuts attention`. With `lost on 1`, say, only that
-//!   device has the fault.
+//!   device has the fault. If it is `integrated`, it shares the memory of a machine whose cache of files leaves none free.
 
 mod arithmetic;
 mod copies;

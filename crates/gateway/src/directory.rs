@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use relay_net::{About, NodeOptions, SwarmKey};
+use relay_net::{About, Client, Credit, NodeOptions, SwarmKey};
 use relay_protocol::{Advert, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -15,7 +15,11 @@ const FRESH_FOR: Duration = Duration::from_secs(3);
 /// Each question costs a connection. With this many at once, a larger swarm takes longer to go round, and costs no more.
 const ASKED_AT_ONCE: usize = 16;
 
+/// Members' use is of so many days, and is counted again no sooner than this.
+const CREDIT: (u16, Duration) = (7, Duration::from_secs(10));
+
 pub struct Directory {
+    credit: tokio::sync::Mutex<Option<(Instant, Credit)>>,
     key: Option<SwarmKey>,
     state: Arc<Mutex<State>>,
 }
@@ -29,7 +33,25 @@ struct State {
 
 impl Directory {
     pub fn new(key: Option<SwarmKey>) -> Directory {
-        Directory { key, state: Arc::default() }
+        Directory { key, state: Arc::default(), credit: Default::default() }
+    }
+
+    pub fn has_members(&self) -> bool {
+        self.key.and_then(SwarmKey::members).is_some()
+    }
+
+    /// What each member has given and used. Visitors who ask at once share one round of questions.
+    pub async fn credit(&self, client: &Client) -> Credit {
+        let Some(members) = self.key.and_then(SwarmKey::members) else { return Credit::default() };
+        let mut latest = self.credit.lock().await;
+        let (_, credit) = match latest.take().filter(|(at, _)| at.elapsed() < CREDIT.1) {
+            Some(fresh) => latest.insert(fresh),
+            None => {
+                let credit = members.credit(&client.list_swarm().await.adverts, CREDIT.0).await;
+                latest.insert((Instant::now(), credit))
+            }
+        };
+        credit.clone()
     }
 
     /// What is known of `peers` now. It forgets all others, and asks those that were asked longest ago.

@@ -2,7 +2,7 @@
 // scripts/build-ptx compiles them so.
 //
 // The files of this folder are compiled for both CUDA and Vulkan. So they are CUDA C without templates, lambdas, references or
-// pointers to `const`, and every thread of a block must come to each `exchange`, since Vulkan's goes through shared memory.
+// pointers to `const`, and every thread of a block must come to each `exchange`, since Vulkan's may go through shared memory.
 #include "dialect.h"
 
 #define THREAD ((int)threadIdx.x)
@@ -14,6 +14,9 @@
 #define LOWEST __uint_as_float(0xff7fffffu)
 #define MINUS_INFINITY __uint_as_float(0xff800000u)
 #define NOT_A_NUMBER __uint_as_float(0x7fc00000u)
+
+// What becomes of a result.
+static const int STORE = 0, ADD = 1, ADD_AND_ROUND = 2;
 
 FN u32 word(uint4 v, int i) { return i == 0 ? v.x : i == 1 ? v.y : i == 2 ? v.z : v.w; }
 // Half float `i` of the eight in `v`.

@@ -3,8 +3,6 @@
 // The grid is [rows][outputs][heads], the first two in tiles. Each head has a matrix, inputs and outputs of its own.
 #include "common.h"
 
-static const int STORE = 0, ADD = 1, ADD_AND_ROUND = 2;
-
 struct LinearArgs {
     uint4* weights;
     float* bias;  // or null

@@ -1,6 +1,6 @@
 // The KV cache.
 //
-// A page holds 64 positions in half floats. For each key-value head it has
+// A page holds 64 positions, in half floats or as integer_pages.h says. In floats, for each key-value head it has
 //     keys[dimension / 8][position][dimension % 8], and then values[dimension / 2][position % 16][dimension % 2][position / 16].
 // Latent attention has one head and stores no values, since a value is the start of its key. An indexer's keys follow those.
 #include "common.h"
@@ -14,7 +14,7 @@ struct Heads {
     float* projected;  // [rows][queries, keys, values][key_width]
     i64* pages;        // their addresses
     int heads, kv_heads, value_heads, key_width;  // `value_heads` is `kv_heads`, or 0
-    int first_key, padding;                       // the half floats of a page before the keys
+    int first_key, value_width;                   // `first_key` counts the half floats of a page before the keys
 };
 
 FN float* projected_of(Heads h, int row, int head) { return h.projected + ((i64)row * (h.heads + h.kv_heads + h.value_heads) + head) * h.key_width; }

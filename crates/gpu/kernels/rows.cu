@@ -1,9 +1,10 @@
 // What comes before each linear layer. These kernels leave their rows both as floats and rounded, for either kind of weights.
 #include "common.h"
+#include "exponential.h"
 
 struct RowArgs {
     float* inputs;
-    float* weights;  // of the norm
+    float* weights;  // of the norm. Or gates, which lie as the inputs do
     int* sources;    // if set, which input row each row is made of; -1 leaves it as it was
     float* floats;
     Rounded* rounded;
@@ -12,16 +13,20 @@ struct RowArgs {
     int head_rows;            // between the results of heads
     float epsilon, sharpness, limit;
     int gate_step, up_start;  // where the gates and the ups lie in an input row
+    int finish, padding;      // the first and the next are for `add_normed`
+    float gain;
 };
 
-static const int IDENTITY = 0, NORM = 1, SWIGLU = 2, CLAMPED_SWIGLU = 3;
+static const int IDENTITY = 0, NORM = 1, SWIGLU = 2, CLAMPED_SWIGLU = 3, GELU = 4, GATED = 5;
 
 // Value `i` of what `function` makes of a row. Only a norm has a `scale`.
 FN float value_of(RowArgs a, int function, float* row, float scale, int i) {
     if (function == IDENTITY) return load(row + i);
     if (function == NORM) return load(row + i) * scale * load(a.weights + i);
+    if (function == GATED) return load(row + i) * sigmoid(load(a.weights + (i64)BLOCK_X * a.stride + i));
     float gate = load(row + i * a.gate_step), up = load(row + (i * a.gate_step + a.up_start));
     if (function == SWIGLU) return gate / (power_of_two(fminf(gate * -LOG2_E, 127.0f)) + 1.0f) * up;
+    if (function == GELU) return gate / (1.0f + power_of_two(fminf(-(1.595769f * gate * (1.0f + 0.044715f * gate * gate)), 88.0f) * LOG2_E)) * up;
     if (!is_number(gate) || !is_number(up)) return NOT_A_NUMBER;
     gate = fminf(gate, a.limit);
     float power = power_of_two(fminf(-a.sharpness * gate, 88.0f) * LOG2_E);
@@ -80,7 +85,7 @@ FN float scale_of_row(RowArgs a, float* row) {
     return scale;
 }
 
-// The grid of these two is [rows].
+// The grid of these three is [rows], or for the second [rows][1][heads].
 KERNEL(normalise, 1024, RowArgs) {
     int source = ELEMENT_OR(a.sources, BLOCK_X, BLOCK_X, a.inputs);
     if (source < 0) return;
@@ -89,11 +94,22 @@ KERNEL(normalise, 1024, RowArgs) {
     for (int first = 0; first * 256 < a.width; first += 32) write_superblocks(a, NORM, row, scale, first);
 }
 
-// The exception: it leaves the normed row where it was, for attention.
+// The exceptions. This one leaves the normed row where it was.
 KERNEL(normalise_in_place, 1024, RowArgs) {
-    float* row = a.inputs + (i64)BLOCK_X * a.stride;
+    float* row = a.inputs + (i64)BLOCK_X * a.stride + BLOCK_Z * a.head_stride;
     float scale = scale_of_row(a, row);
     UNROLL(1) for (int i = THREAD; i < a.width; i += 1024) row[i] = row[i] * scale * load(a.weights + i);
+}
+
+// This one adds it to the row of `floats`, and multiplies the sum by the gain.
+KERNEL(add_normed, 1024, RowArgs) {
+    float* row = a.inputs + (i64)BLOCK_X * a.stride;
+    float* sums = a.floats + (i64)BLOCK_X * a.width;
+    float scale = scale_of_row(a, row);
+    UNROLL(1) for (int i = THREAD; i < a.width; i += 1024) {
+        float sum = (sums[i] + row[i] * scale * load(a.weights + i)) * a.gain;
+        sums[i] = a.finish == ADD_AND_ROUND ? short_float(sum) : sum;
+    }
 }
 
 // The grid of the rest is [rows][superblocks / 4][heads].
@@ -105,3 +121,5 @@ FN void elementwise(RowArgs a, int function) {
 KERNEL(identity, 128, RowArgs) { elementwise(a, IDENTITY); }
 KERNEL(swiglu, 128, RowArgs) { elementwise(a, SWIGLU); }
 KERNEL(clamped_swiglu, 128, RowArgs) { elementwise(a, CLAMPED_SWIGLU); }
+KERNEL(gelu, 128, RowArgs) { elementwise(a, GELU); }
+KERNEL(gated, 128, RowArgs) { elementwise(a, GATED); }

@@ -1,6 +1,7 @@
 // Sparse attention, as crates/model/src/decoder/indexer.rs has it: an indexer scores all of a row's positions, and the best are
-// gathered into pages of the row's own, for attention.cu. A row that has few enough positions gathers them all.
+// gathered into pages of the row's own, for attention. A row that has few enough positions gathers them all.
 #include "pages.h"
+#include "integer_pages.h"
 
 struct SparseArgs {
     Heads h;         // the indexer's, whose keys follow the latents in each page
@@ -98,13 +99,32 @@ KERNEL(choose, 256, SparseArgs) {
     }
 }
 
-// Slots beyond the last chosen get its latent again, which attention hides. The grid is [rows][pages of the chosen].
+// Slots beyond the last chosen get its latent again, which attention hides.
+FN int source_of(SparseArgs a, Row row, int slot) {
+    int place = min(BLOCK_Y * 64 + slot, min(row.position, a.chosen - 1));
+    return row.position < a.chosen ? place : a.positions[BLOCK_X * a.chosen + place];
+}
+FN uint4* gathered_page(SparseArgs a) { return a.gathered + ((i64)BLOCK_X * ((a.chosen + 63) / 64) + BLOCK_Y) * (a.h.first_key / 8); }
+
+// The grid of both is [rows][pages of the chosen].
 KERNEL(gather, 256, SparseArgs) {
     Row row = a.rows[a.first_row + BLOCK_X];
     if (BLOCK_Y * 64 > row.position) return;
-    int slot = THREAD % 64, place = min(BLOCK_Y * 64 + slot, min(row.position, a.chosen - 1)), vectors = a.h.first_key / (64 * 8);
-    int position = row.position < a.chosen ? place : a.positions[BLOCK_X * a.chosen + place];
+    int slot = THREAD % 64, position = source_of(a, row, slot), vectors = a.h.first_key / (64 * 8);
     uint4* from = (uint4*)a.h.pages[row.table + position / 64] + position % 64;
-    uint4* to = a.gathered + ((i64)BLOCK_X * ((a.chosen + 63) / 64) + BLOCK_Y) * vectors * 64 + slot;
+    uint4* to = gathered_page(a) + slot;
     for (int v = THREAD / 64; v < vectors; v += 4) to[v * 64] = load(from + v * 64);
+}
+KERNEL(gather_integers, 256, SparseArgs) {
+    Row row = a.rows[a.first_row + BLOCK_X];
+    if (BLOCK_Y * 64 > row.position) return;
+    int slot = THREAD / 4, quarter = THREAD % 4, position = source_of(a, row, slot), at = position % 64;
+    int slices = (a.h.first_key / 8 - SCALE_VECTORS) / KEY_VECTORS;
+    uint4* from = (uint4*)a.h.pages[row.table + position / 64];
+    uint4* to = gathered_page(a);
+    for (int slice = 0; slice < slices; slice++) {
+        high_of(to, slice, slot)[quarter] = load(high_of(from, slice, at) + quarter);
+        if (quarter < 2) low_of(to, slice, slot)[quarter] = load(low_of(from, slice, at) + quarter);
+    }
+    if (quarter < 2) ((u32*)(to + slices * KEY_VECTORS))[quarter * 64 + slot] = ((u32*)(from + slices * KEY_VECTORS))[quarter * 64 + at];
 }

@@ -6,7 +6,7 @@ use crate::kernels::Kernels;
 use crate::{Gpu, Plan, Result, known_answer};
 use relay_model::Part;
 use relay_model::device::{Device, DeviceLane, DeviceMemory, DeviceWeights, Source};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 /// Five small copies to the GPU, one back, and the wait for its queue to fill again.
@@ -18,6 +18,8 @@ pub struct Backend {
     engine: Engine,
     plan: Plan,
     free_bytes: u64,
+    /// Whether split blocks give the known answers. It is found out when the first is loaded.
+    may_split: OnceLock<Result<()>>,
 }
 
 impl Backend {
@@ -29,7 +31,33 @@ impl Backend {
         known_answer::check(&kernels, &plan)?;
         tracing::debug!(?compiling, known_answers = ?began.elapsed() - compiling, "started");
         let free_bytes = kernels.gpu.0.free_bytes()?;
-        Ok(Backend { engine: Engine::new(kernels, plan.shape.config.clone()), plan, free_bytes })
+        Ok(Backend {
+            engine: Engine::new(kernels, plan.shape.config.clone(), plan.shape.kv_format),
+            plan,
+            free_bytes,
+            may_split: OnceLock::new(),
+        })
+    }
+
+    /// If it `is_split`, any experts stay in the machine's memory.
+    pub(crate) fn load(&self, index: u16, is_split: bool, source: &dyn Source) -> Result<DeviceWeights> {
+        if is_split {
+            self.may_split
+                .get_or_init(|| known_answer::check_split(&self.engine.kernels, &self.plan))
+                .clone()?;
+        }
+        Ok(Box::new(Block::load(
+            self.gpu(),
+            &self.plan.shape.config,
+            index,
+            self.engine.format,
+            is_split,
+            source,
+        )?))
+    }
+
+    pub(crate) fn has_experts(&self, block: u16) -> bool {
+        self.plan.experts(block).is_some()
     }
 
     fn gpu(&self) -> &Gpu {
@@ -47,10 +75,7 @@ impl Device for Backend {
     }
 
     fn memory(&self) -> Vec<DeviceMemory> {
-        let [block, head, working] =
-            [self.plan.block_bytes(), self.plan.head_bytes(), self.engine.working_bytes()]
-                .map(|bytes| bytes as u64);
-        vec![DeviceMemory { free: self.free_bytes, block, head, working }]
+        vec![DeviceMemory { is_shared: self.gpu().0.shares_memory(), ..self.plan.memory(self.free_bytes) }]
     }
 
     fn call_cost(&self) -> Duration {
@@ -58,7 +83,7 @@ impl Device for Backend {
     }
 
     fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights> {
-        Ok(Box::new(Block::load(self.gpu(), self.plan.shape.config.layers[usize::from(index)], source)?))
+        self.load(index, false, source)
     }
 
     fn load_head(&self, norm: &[f32], source: &dyn Source, stem: &str) -> Result<DeviceWeights> {
@@ -74,7 +99,7 @@ impl Device for Backend {
             blocks = blocks.len(),
             sessions = lanes.len(),
             rows = lanes.iter().map(|lane| lane.rows.len() / self.plan.shape.config.width).sum::<usize>(),
-            kv_pages = self.engine.pool.pages_in_use(),
+            kv_pages = self.engine.pages_in_use(),
             microseconds = began.elapsed().as_micros(),
             "span"
         );

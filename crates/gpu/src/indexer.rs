@@ -90,7 +90,10 @@ impl Indexer {
         let launch = |name, y| pass.kernels.launch(Module::Sparse, name, [rows.len(), y, 1], &argument);
         launch("index_scores", (room.most_pages as usize).div_ceil(4))?;
         launch("choose", 1)?;
-        launch("gather", self.config.chosen.div_ceil(PAGE_POSITIONS as usize))
+        launch(
+            if self.geometry.has_integers { "gather_integers" } else { "gather" },
+            self.config.chosen.div_ceil(PAGE_POSITIONS as usize),
+        )
     }
 
     fn arguments(&self, pass: &Pass<'_>, latents: &AppendArgs, room: SparseArgs) -> SparseArgs {
@@ -99,7 +102,7 @@ impl Indexer {
             projected: projected.address,
             heads: self.config.heads as u32,
             key_width: self.config.head_width as u32,
-            first_key: PAGE_POSITIONS * self.geometry.key_width as u32,
+            first_key: (self.geometry.attended_page_bytes() / size_of::<u16>()) as u32,
             ..latents.heads
         };
         let AppendArgs { residual, rows, width, .. } = *latents;

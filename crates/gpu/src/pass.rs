@@ -1,7 +1,7 @@
 //! The memory that a batch's rows pass through, and the kernels that prepare them for a linear layer.
 
 use crate::Result;
-use crate::arguments::RowArgs;
+use crate::arguments::{Finish, RowArgs};
 use crate::driver::{Buffer, Gpu};
 use crate::kernels::{Kernels, Module};
 use crate::tiling::Tiling;
@@ -80,8 +80,8 @@ impl Sizes {
         Sizes { routing: self.routing.max(bytes), ..self }
     }
 
-    pub fn each(self) -> [usize; 6] {
-        [self.residual, self.floats, self.rounded, self.product, self.aside, self.routing]
+    pub fn each(self) -> [usize; 7] {
+        [self.residual, self.residual, self.floats, self.rounded, self.product, self.aside, self.routing]
     }
 }
 
@@ -90,6 +90,8 @@ impl Sizes {
 pub struct Buffers {
     /// `[rows][width]`
     pub residual: u64,
+    /// The same shape: what passes a norm before it is added to that.
+    pub update: u64,
     /// The next linear layer's inputs, in both forms.
     pub floats: u64,
     pub rounded: u64,
@@ -169,7 +171,45 @@ impl Pass<'_> {
         rows: Strided,
         width: usize,
     ) -> Result<()> {
-        self.norm("normalise_in_place", weights, epsilon, self.all_rows(), self.row_arguments(rows, width))
+        self.normalise_heads(weights, epsilon, rows, 1, width)
+    }
+
+    /// The same for each of a row's first `heads`.
+    pub fn normalise_heads(
+        &self,
+        weights: &Buffer,
+        epsilon: f32,
+        rows: Strided,
+        heads: usize,
+        width: usize,
+    ) -> Result<()> {
+        let argument = RowArgs { weights: weights.address, epsilon, ..self.row_arguments(rows, width) };
+        self.kernels.launch(Module::Rows, "normalise_in_place", [self.rows, 1, heads], &argument)
+    }
+
+    /// Norms `[rows][width]` at `from`, adds them to those at `to`, and multiplies the sums by `gain`.
+    pub fn add_normed(
+        &self,
+        weights: &Buffer,
+        epsilon: f32,
+        from: u64,
+        (to, finish): (u64, Finish),
+        gain: f32,
+    ) -> Result<()> {
+        let plain = self.row_arguments(Strided::of_rows(from, self.width), self.width);
+        self.norm(
+            "add_normed",
+            weights,
+            epsilon,
+            self.all_rows(),
+            RowArgs { floats: to, finish, gain, ..plain },
+        )
+    }
+
+    /// Prepares `[rows][width]` at `from`, each times the sigmoid of its like at `gates`.
+    pub fn take_gated(&self, from: u64, gates: u64, width: usize) -> Result<()> {
+        let plain = self.row_arguments(Strided::of_rows(from, width), width);
+        self.elementwise("gated", self.all_rows(), 1, RowArgs { weights: gates, ..plain })
     }
 
     /// Prepares `[rows][width]` at `from` as they are.
@@ -198,7 +238,8 @@ impl Pass<'_> {
             Activation::ClampedSwiGlu { sharpness, limit } => {
                 self.elementwise("clamped_swiglu", rows, 1, RowArgs { sharpness, limit, ..plain })
             }
-            Activation::GatedGelu | Activation::CappedSwiGlu { .. } | Activation::SoftCappedSwiGlu { .. } => {
+            Activation::GatedGelu => self.elementwise("gelu", rows, 1, plain),
+            Activation::CappedSwiGlu { .. } | Activation::SoftCappedSwiGlu { .. } => {
                 unreachable!("the plan leaves it to the CPU")
             }
         }

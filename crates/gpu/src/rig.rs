@@ -2,7 +2,7 @@
 
 use crate::{Backend, Result};
 use relay_model::Part;
-use relay_model::device::{Device, DeviceLane, DeviceMemory, DeviceWeights, Source};
+use relay_model::device::{Device, DeviceLane, DeviceMemory, DeviceWeights, Room, Source};
 use std::cmp::Reverse;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -13,9 +13,15 @@ pub struct Rig {
     /// The largest first.
     gpus: Vec<Backend>,
     name: String,
-    /// A ring of places for blocks, and the GPU of each. Blocks go round it in their order, so no two of a span that fits have
+    /// A ring of places for blocks, and the GPU of each, if it is not the CPU. Blocks go round it in their order, so no two of a span that fits have
     /// the same place, wherever it begins. A block never changes its GPU, so its caches outlast any move of the span.
-    places: OnceLock<Vec<usize>>,
+    places: OnceLock<Vec<Option<Place>>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Place {
+    gpu: usize,
+    is_split: bool,
 }
 
 /// A block's weights, and whose they are.
@@ -37,9 +43,11 @@ impl Rig {
         Rig { name: Vec::from_iter(names).join(" + "), gpus, places: OnceLock::new() }
     }
 
-    fn gpu_of(&self, block: u16) -> usize {
-        let places = self.places.get_or_init(|| vec![0]);
-        places[(0..block).filter(|&earlier| self.takes(Part::Block(earlier))).count() % places.len()]
+    fn place_of(&self, block: u16) -> Option<Place> {
+        let has_kernels = |block: &u16| self.gpus[0].takes(Part::Block(*block));
+        let only = [Some(Place::default())];
+        let places = self.places.get().map_or(&only[..], Vec::as_slice);
+        places[(0..block).filter(has_kernels).count() % places.len()].filter(|_| has_kernels(&block))
     }
 }
 
@@ -49,7 +57,7 @@ impl Device for Rig {
     }
 
     fn takes(&self, part: Part) -> bool {
-        self.gpus[0].takes(part)
+        if let Part::Block(block) = part { self.place_of(block).is_some() } else { self.gpus[0].takes(part) }
     }
 
     fn memory(&self) -> Vec<DeviceMemory> {
@@ -58,10 +66,19 @@ impl Device for Rig {
         all
     }
 
-    fn spread(&self, room: &[u16]) {
-        let places = Vec::from_iter((0..).zip(room).flat_map(|(gpu, &blocks)| vec![gpu; blocks.into()]));
+    fn splits(&self, block: u16) -> bool {
+        self.place_of(block).is_some_and(|place| place.is_split) && self.gpus[0].has_experts(block)
+    }
+
+    /// Whole blocks lie evenly among split ones, so that any part of a span has about the speed that the peer advertises.
+    fn spread(&self, rooms: &[Room], on_cpu: u16) {
+        let on_gpus = rooms.iter().enumerate().flat_map(|(gpu, room)| {
+            let (split, all) = (usize::from(room.split), usize::from(room.whole + room.split));
+            (0..all).map(move |at| Some(Place { gpu, is_split: at * split % all + split >= all }))
+        });
+        let places = Vec::from_iter(on_gpus.chain(vec![None; on_cpu.into()]));
         if !places.is_empty() {
-            self.places.set(places).expect("no block has been placed yet");
+            self.places.set(places).expect("it is told once");
         }
     }
 
@@ -70,9 +87,9 @@ impl Device for Rig {
     }
 
     fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights> {
-        let gpu = self.gpu_of(index);
-        tracing::debug!(block = index, gpu, "placed");
-        Ok(Box::new(Placed { gpu, weights: self.gpus[gpu].load_block(index, source)? }))
+        let (gpu, is_split) = (self.place_of(index).expect("it takes the block").gpu, self.splits(index));
+        tracing::debug!(block = index, gpu, is_split, "placed");
+        Ok(Box::new(Placed { gpu, weights: self.gpus[gpu].load(index, is_split, source)? }))
     }
 
     fn load_head(&self, norm: &[f32], source: &dyn Source, stem: &str) -> Result<DeviceWeights> {

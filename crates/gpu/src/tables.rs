@@ -3,21 +3,25 @@
 use crate::Result;
 use crate::arguments::{AppendArgs, AttendArgs, Heads, SparseArgs};
 use crate::geometry::Geometry;
+use crate::integers::{self, Integers};
 use crate::pass::{Pass, Scratch};
 use relay_model::PAGE_POSITIONS;
-use relay_model::device::{Config, Pairing, Rope};
+use relay_model::device::{Pairing, Rope};
 use std::ops::Range;
 
 /// As in kernels/pages.h.
 pub const QUERIES: usize = 4;
 const LANES: usize = 16;
 
-/// The scores that are in memory at once. Beyond this, a batch's tasks take several rounds.
+/// The scores that are in memory at once. Beyond this, a batch's tasks take several rounds. In integers, it bounds the results
+/// of segments that are shared out.
 pub const MOST_SCORE_BYTES: usize = 128 << 20;
 /// Likewise for the scores of an indexer, and the latents that it gathers.
 pub const MOST_GATHERED_BYTES: usize = 128 << 20;
 /// With DeepSeek's heads, so many make 1,024 tasks.
 const MOST_ROWS_GATHERED: usize = 32;
+/// A grid is at most so long.
+pub const MOST_TASKS: usize = u16::MAX as usize;
 
 /// A `Task` of kernels/attention.cu.
 type Task = [u32; 7];
@@ -29,7 +33,7 @@ impl Geometry {
     }
 }
 
-/// What attention must know of a pass, on the GPU. It serves all the pass's blocks.
+/// What attention must know of a pass, on the GPU. It serves all the pass's blocks that have the same heads and RoPE.
 pub struct Tables {
     /// These two have the fields that no block changes.
     append: AppendArgs,
@@ -41,13 +45,40 @@ pub struct Tables {
     pub gathered_pages: Option<u64>,
     /// With only the room for that.
     pub sparse: SparseArgs,
+    /// If attention is in those. Of `attend`, only `attended` then counts.
+    pub integers: Option<Integers>,
+}
+
+/// Consecutive rows that attend to the same pages, which begin at `table` among all.
+pub struct Viewer {
+    pub first_row: u32,
+    pub positions: Range<u32>,
+    pub table: u32,
+}
+
+/// Viewers whose pages are there at the same time.
+pub struct Group {
+    pub viewers: Vec<Viewer>,
+    /// The rows whose latents must be gathered for that.
+    pub gathers: Option<Range<usize>>,
+}
+
+/// How a pass's attention is divided into tasks.
+pub struct Schedule {
+    /// What its kernels read, which begins with the tasks.
+    pub table: Vec<u32>,
+    pub rounds: Vec<Round>,
+    /// The bytes of what they write.
+    pub room: [usize; 3],
+    /// In integers, the one that takes the tasks. Floats choose theirs block by block.
+    pub kernel: Option<&'static str>,
 }
 
 /// Tasks whose scores fit in memory together.
 #[derive(Default)]
 pub struct Round {
     pub tasks: Range<usize>,
-    pages: usize,
+    pub pages: usize,
     pub most_pages: usize,
     /// The rows whose latents must be gathered first, for this round and the next few.
     pub gathers: Option<Range<usize>>,
@@ -71,7 +102,7 @@ impl Gathering {
             return Gathering::default();
         };
         let [pages, scored_pages] = [indexer.chosen, longest].map(|it| it.div_ceil(PAGE_POSITIONS as usize));
-        let page_bytes = Geometry { indexer: None, ..geometry }.page_bytes();
+        let page_bytes = geometry.attended_page_bytes();
         let one = Gathering { rows: 1, chosen: indexer.chosen, pages, scored_pages, page_bytes };
         let most = MOST_ROWS_GATHERED.min(MOST_GATHERED_BYTES / one.sizes().iter().sum::<usize>());
         Gathering { rows: most.clamp(1, rows), ..one }
@@ -85,27 +116,16 @@ impl Gathering {
     }
 
     /// Each row is a session of its own, whose last position is its last chosen.
-    fn tasks_and_rounds(self, geometry: Geometry, rows: &[[u32; 2]]) -> (Vec<Task>, Vec<Round>) {
-        let (mut tasks, mut all) = (Vec::new(), Vec::new());
-        for (rows, first_row) in rows.chunks(self.rows).zip((0..).step_by(self.rows)) {
-            let first_task = tasks.len();
-            for (within, &[position, _]) in rows.iter().enumerate() {
-                let last = position.min(self.chosen as u32 - 1);
-                tasks.extend(tasks_of(
-                    geometry,
-                    (first_row + within) as u32,
-                    last..last + 1,
-                    (within * self.pages) as u32,
-                ));
-            }
-            let mut gathers = Some(first_row..first_row + rows.len());
-            all.extend(rounds(geometry, &mut tasks[first_task..]).into_iter().map(|round| Round {
-                tasks: first_task + round.tasks.start..first_task + round.tasks.end,
-                gathers: gathers.take(),
-                ..round
-            }));
-        }
-        (tasks, all)
+    fn groups(self, rows: &[[u32; 2]]) -> Vec<Group> {
+        let group = |(rows, first_row): (&[[u32; 2]], usize)| {
+            let viewer = |(within, &[position, _]): (usize, &[u32; 2])| {
+                let (last, table) = (position.min(self.chosen as u32 - 1), (within * self.pages) as u32);
+                Viewer { first_row: (first_row + within) as u32, positions: last..last + 1, table }
+            };
+            let viewers = rows.iter().enumerate().map(viewer).collect();
+            Group { viewers, gathers: Some(first_row..first_row + rows.len()) }
+        };
+        rows.chunks(self.rows).zip((0..).step_by(self.rows)).map(group).collect()
     }
 }
 
@@ -114,39 +134,38 @@ impl Tables {
     pub fn new(
         pass: &Pass<'_>,
         scratch: &mut Scratch,
-        (config, geometry): (&Config, Geometry),
+        (geometry, rope): (Geometry, &Rope),
         sessions: &[Range<u32>],
         pages: &[u64],
     ) -> Result<Tables> {
-        let (mut rows, mut tasks, mut table) = (Vec::new(), Vec::new(), 0);
+        let (mut rows, mut viewers, mut table) = (Vec::new(), Vec::new(), 0);
         for positions in sessions {
-            tasks.extend(tasks_of(geometry, rows.len() as u32, positions.clone(), table));
+            viewers.push(Viewer { first_row: rows.len() as u32, positions: positions.clone(), table });
             rows.extend(positions.clone().map(|position| [position, table]));
             table += positions.end.div_ceil(PAGE_POSITIONS);
         }
         let gathering = Gathering::new(geometry, sessions, pass.rows);
-        let rounds = match gathering.rows {
-            0 => rounds(geometry, &mut tasks),
-            _ => {
-                let (of_rows, rounds) = gathering.tasks_and_rounds(geometry, &rows);
-                tasks = of_rows;
-                rounds
-            }
+        let groups = if gathering.rows == 0 {
+            vec![Group { viewers, gathers: None }]
+        } else {
+            gathering.groups(&rows)
         };
-        let turns = Vec::from_iter(rows.iter().flat_map(|&[position, _]| turns(&config.rope, position)));
-        let decays = rounds.iter().map(|round| round.pages * geometry.task_bytes()).max().unwrap_or(0);
+        let schedule = match geometry.has_integers {
+            true => integers::schedule(pass, geometry, &groups),
+            false => schedule_floats(geometry, &groups),
+        };
+        let turns = Vec::from_iter(rows.iter().flat_map(|&[position, _]| turns(rope, position)));
 
         let uploads: [&[u8]; 4] = [
             bytemuck::cast_slice(&rows),
             bytemuck::cast_slice(&turns),
-            bytemuck::cast_slice(&tasks),
+            bytemuck::cast_slice(&schedule.table),
             bytemuck::cast_slice(pages),
         ];
         let [a, b, c, d] = uploads.map(<[u8]>::len);
         let attended = pass.rows * geometry.attended_width() * size_of::<f32>();
-        let [e, f, g, h] = gathering.sizes();
-        let sizes =
-            [a, b, c, d, attended, 4 * decays, decays, tasks.len() * geometry.task_bytes(), e, f, g, h];
+        let ([e, f, g], [h, i, j, k]) = (schedule.room, gathering.sizes());
+        let sizes = [a, b, c, d, attended, e, f, g, h, i, j, k];
         let gpu = &pass.kernels.gpu;
         let addresses @ [
             rows,
@@ -162,7 +181,11 @@ impl Tables {
             gathered,
             gathered_pages,
         ] = scratch.divide(gpu, sizes)?;
-        addresses.into_iter().zip(uploads).try_for_each(|(to, bytes)| gpu.write(to, bytes))?;
+        addresses
+            .into_iter()
+            .zip(uploads)
+            .filter(|(_, bytes)| !bytes.is_empty())
+            .try_for_each(|(to, bytes)| gpu.write(to, bytes))?;
         let gathered_pages = (gathering.rows > 0).then_some(gathered_pages);
         if let Some(to) = gathered_pages {
             let each = (gathered..).step_by(gathering.page_bytes).take(gathering.rows * gathering.pages);
@@ -171,39 +194,40 @@ impl Tables {
         let most_pages = gathering.scored_pages as u32;
         let sparse = SparseArgs { scores, positions, gathered, most_pages, ..SparseArgs::default() };
         let heads = Heads {
+            projected: 0,
             pages,
             heads: geometry.heads as u32,
             kv_heads: geometry.kv_heads as u32,
             value_heads: geometry.value_heads as u32,
             key_width: geometry.key_width as u32,
-            ..Heads::default()
+            first_key: 0,
+            value_width: geometry.value_width as u32,
         };
         let append = AppendArgs {
             heads,
             residual: pass.buffers.residual,
             rows,
             turns,
-            width: config.width as u32,
-            first_turned: (geometry.key_width - config.rope.width()) as u32,
-            pairs: config.rope.frequencies.len() as u32,
-            pairs_are_halves: (config.rope.pairing == Pairing::Halves).into(),
-            epsilon: config.norm_epsilon,
+            width: pass.width as u32,
+            first_turned: (geometry.key_width - rope.width()) as u32,
+            pairs: rope.frequencies.len() as u32,
+            pairs_are_halves: (rope.pairing == Pairing::Halves).into(),
+            epsilon: pass.epsilon,
             ..AppendArgs::default()
         };
-        let value_width = geometry.value_width as u32;
-        let attend =
-            AttendArgs { attended, tasks, weights, decays, shares, value_width, ..AttendArgs::default() };
+        let attend = AttendArgs { attended, tasks, weights, decays, shares, ..AttendArgs::default() };
         Ok(Tables {
             append,
             attend,
             table_bytes: table as usize * size_of::<u64>(),
-            rounds,
+            integers: Integers::new(&schedule, [tasks, weights, decays, attended]),
+            rounds: schedule.rounds,
             gathered_pages,
             sparse,
         })
     }
 
-    /// With the pages of the pass's block number `index`.
+    /// With the pages of its block number `index`.
     pub fn append_arguments(&self, index: usize) -> AppendArgs {
         let mut argument = self.append;
         argument.heads.pages += (index * self.table_bytes) as u64;
@@ -216,13 +240,25 @@ impl Tables {
     }
 }
 
-fn tasks_of(
-    geometry: Geometry,
-    first_row: u32,
-    positions: Range<u32>,
-    table: u32,
-) -> impl Iterator<Item = Task> {
-    let group = (geometry.heads / geometry.kv_heads) as u32;
+/// Its room is for weights, decays and shares.
+fn schedule_floats(geometry: Geometry, groups: &[Group]) -> Schedule {
+    let (mut tasks, mut all) = (Vec::new(), Vec::new());
+    for group in groups {
+        let (first_task, mut gathers) = (tasks.len(), group.gathers.clone());
+        tasks.extend(group.viewers.iter().flat_map(|viewer| tasks_of(geometry, viewer)));
+        all.extend(rounds(geometry, &mut tasks[first_task..]).into_iter().map(|round| Round {
+            tasks: first_task + round.tasks.start..first_task + round.tasks.end,
+            gathers: gathers.take(),
+            ..round
+        }));
+    }
+    let decays = all.iter().map(|round| round.pages * geometry.task_bytes()).max().unwrap_or(0);
+    let room = [4 * decays, decays, tasks.len() * geometry.task_bytes()];
+    Schedule { table: tasks.into_flattened(), rounds: all, room, kernel: None }
+}
+
+fn tasks_of(geometry: Geometry, viewer: &Viewer) -> impl Iterator<Item = Task> {
+    let (&Viewer { first_row, ref positions, table }, group) = (viewer, geometry.group() as u32);
     let queries = positions.len() as u32 * group;
     (0..queries).step_by(QUERIES).map(move |first| {
         let count = (queries - first).min(QUERIES as u32);
@@ -237,11 +273,7 @@ fn rounds(geometry: Geometry, tasks: &mut [Task]) -> Vec<Round> {
     let mut rounds = Vec::<Round>::new();
     for (index, [.., pages, place]) in tasks.iter_mut().enumerate() {
         let pages = *pages as usize;
-        // A grid is at most that high.
-        if rounds
-            .last()
-            .is_none_or(|round| round.pages + pages > room || round.tasks.len() == usize::from(u16::MAX))
-        {
+        if rounds.last().is_none_or(|round| round.pages + pages > room || round.tasks.len() == MOST_TASKS) {
             rounds.push(Round { tasks: index..index, ..Round::default() });
         }
         let round = rounds.last_mut().expect("there is one by now");
@@ -268,9 +300,10 @@ mod tests {
             value_heads: 8,
             key_width: 128,
             value_width: 128,
-            indexer: None,
+            ..Geometry::default()
         };
-        let mut tasks = Vec::from_iter(tasks_of(geometry, 0, 30_000..30_512, 0));
+        let viewer = Viewer { first_row: 0, positions: 30_000..30_512, table: 0 };
+        let mut tasks = Vec::from_iter(tasks_of(geometry, &viewer));
         let rounds = rounds(geometry, &mut tasks);
         assert!(rounds.len() > 1 && rounds.iter().flat_map(|round| round.tasks.clone()).eq(0..tasks.len()));
         for round in rounds {

@@ -1,4 +1,4 @@
-// Lets Slang read the CUDA C of kernels/, with the names of cuda/dialect.h. Nothing here knows the width of a subgroup.
+// Lets Slang read the CUDA C of kernels/, with the names of cuda/dialect.h. A subgroup may have any width.
 #include "exact.h"
 
 typedef uint8_t u8;
@@ -27,8 +27,8 @@ static uint3 threadIdx, blockIdx;
 #define UNROLL(turns) [loop]
 #define FOR(i, n) [unroll] for (int i = 0; i < (n); i++)
 #define __shared__ static groupshared
-// The threads of a block also meet in global memory.
-#define __syncthreads() AllMemoryBarrierWithGroupSync()
+// The threads of a block also meet in global memory. Slang's own barrier for that would wait for the whole device.
+void __syncthreads() { spirv_asm { OpControlBarrier Workgroup Workgroup AcquireRelease|UniformMemory|WorkgroupMemory }; }
 // All must stay, for the exchanges to come.
 #define MAY_LEAVE(condition)
 
@@ -59,8 +59,26 @@ float4 load(float4* at) {
     return {__uint_as_float(v.x), __uint_as_float(v.y), __uint_as_float(v.z), __uint_as_float(v.w)};
 }
 
+int add_four_products(int sum, uint x, uint y) { return dot4add_i8packed(x, y, sum); }
+uint __byte_perm(uint low, uint high, uint selectors) {
+    uint4 at = uint4(selectors) >> uint4(0, 4, 8, 12) & 7;
+    uint4 bytes = (select(at < 4, uint4(low), uint4(high)) >> (at % 4 * 8) & 255) << uint4(0, 8, 16, 24);
+    return bytes.x | bytes.y | bytes.z | bytes.w;
+}
+uint four_levels(uint levels[4], uint bytes) {
+    uint4 code = uint4(bytes) >> uint4(0, 8, 16, 24) & 15;
+    uint4 low = select(code < 4, uint4(levels[0]), uint4(levels[1])), high = select(code < 12, uint4(levels[2]), uint4(levels[3]));
+    uint4 found = (select(code < 8, low, high) >> (code % 4 * 8) & 255) << uint4(0, 8, 16, 24);
+    return found.x | found.y | found.z | found.w;
+}
+
 groupshared uint posted[1024];
 uint exchange(uint value, int lane_mask) {
+    // A subgroup's threads are consecutive on all known drivers, and the known answers would show one where they are not.
+    if (lane_mask < int(WaveGetLaneCount())) {
+        GroupMemoryBarrierWithWaveSync();
+        return WaveReadLaneAt(value, int(WaveGetLaneIndex()) ^ lane_mask);
+    }
     GroupMemoryBarrierWithGroupSync();
     posted[threadIdx.x] = value;
     GroupMemoryBarrierWithGroupSync();

@@ -5,14 +5,14 @@ use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, bounded, strip_line
 use crate::line::{LANES, Line, is_wide, prefetch_far};
 use crate::pool::Lines;
 use crate::read_ahead::{Cursor, ReadAhead};
-use crate::{Kernels, Precision};
+use crate::{Kernels, KvFormat, Precision, integers};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
 /// How far ahead of the arithmetic pages are fetched, if the caller has announced none. They lie anywhere in memory, so
 /// the CPU cannot guess them.
-const PAGES_AHEAD: usize = 2;
+pub const PAGES_AHEAD: usize = 2;
 
 /// How one position attends.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +28,13 @@ pub struct Attention<'a> {
     pub sinks: &'a [f32],
 }
 
+impl Attention<'_> {
+    pub(crate) fn visible(&self) -> Range<usize> {
+        let end = self.position + 1;
+        self.window.map_or(0, |window| end.saturating_sub(window))..end
+    }
+}
+
 /// Memory that [`Kernels::attend`] reuses, so as not to allocate. It carries nothing between calls.
 #[derive(Debug, Default)]
 pub struct AttentionScratch {
@@ -35,15 +42,16 @@ pub struct AttentionScratch {
     queries: Vec<f32>,
     /// `[value width][heads]`: each head's weighted values so far, lane by lane.
     sums: Vec<Line>,
+    of_integers: integers::Scratch,
 }
 
 impl Kernels {
     /// Attends with `queries[heads][key width]` into `outputs[heads][value width]`.
     ///
-    /// Lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page. The
+    /// In floats, lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page. The
     /// lanes are then added by halves down to four, and those as `(0 + 1) + (2 + 3)`. All of that is fixed by
     /// absolute positions, so it does not matter in which chunks they came, nor which heads are passed
-    /// together.
+    /// together. The same holds for [integers](KvFormat::Integers), which have an order of their own.
     pub fn attend(
         self,
         cache: &KvCache,
@@ -56,6 +64,7 @@ impl Kernels {
     }
 
     /// The same, with `biases[heads][distances]` added to the products before they are scaled. Further keys have none.
+    /// The cache must hold floats.
     pub fn attend_with_biases(
         self,
         cache: &KvCache,
@@ -73,11 +82,15 @@ impl Kernels {
         );
         assert!(queries.len() == heads * key_width && outputs.len() == heads * value_width);
         assert!(attention.sinks.is_empty() || attention.sinks.len() == heads);
+        let KvFormat::Floats(precision) = cache.shape.format else {
+            assert!(biases.is_empty(), "only floats take biases");
+            return integers::attend(self, cache, attention, queries, &mut scratch.of_integers, outputs);
+        };
         let mut first = 0;
         while first < heads {
             // Four heads share each read of the cache. Their scores fill half of AVX-512's registers.
             let count = (heads - first).min(4);
-            let run = match (cache.shape.precision, count) {
+            let run = match (precision, count) {
                 (Precision::Full, 1) => attend::<1, false>,
                 (Precision::Full, 2) => attend::<2, false>,
                 (Precision::Full, 3) => attend::<3, false>,
@@ -109,10 +122,8 @@ fn attend<const HEADS: usize, const HALF: bool>(
     scratch: &mut AttentionScratch,
     outputs: &mut [f32],
 ) {
-    let shape = cache.shape;
-    let end = attention.position + 1;
-    let visible = attention.window.map_or(0, |window| end.saturating_sub(window))..end;
-    let pages = &cache.pages[..end.div_ceil(PAGE_POSITIONS)];
+    let (shape, visible) = (cache.shape, attention.visible());
+    let pages = &cache.pages[..visible.end.div_ceil(PAGE_POSITIONS)];
     scratch.queries.resize(queries.len(), 0.0);
     scratch.sums.resize(outputs.len(), Line::default());
     let columns = scratch.queries.as_chunks_mut::<HEADS>().0;
@@ -307,7 +318,7 @@ fn weigh<S: Simd, const HEADS: usize>(
 
 /// Replaces what lies outside `slots` with `filler`.
 #[inline(always)]
-fn hide<S: Simd, const HEADS: usize>(strips: &mut [Strip<S>; HEADS], slots: &Range<usize>, filler: f32) {
+pub fn hide<S: Simd, const HEADS: usize>(strips: &mut [Strip<S>; HEADS], slots: &Range<usize>, filler: f32) {
     if slots.start == 0 && slots.end >= PAGE_POSITIONS {
         return;
     }

@@ -8,7 +8,7 @@ use std::f32::consts::LOG2_E;
 
 /// Beside a softmax's largest term, 1, anything under 2⁻⁶⁴ is nothing. Stopping there keeps products
 /// clear of subnormals, on which some CPUs crawl.
-const LEAST_EXPONENT: f32 = -64.0;
+pub const LEAST_EXPONENT: f32 = -64.0;
 const GREATEST_EXPONENT: f32 = 127.0;
 
 impl Kernels {

@@ -2,7 +2,7 @@
 
 use crate::line::{LANES, Line};
 use crate::pool::Lines;
-use crate::{MOST_ATTENDED, Precision, ReadAhead};
+use crate::{Kernels, MOST_ATTENDED, Precision, ReadAhead, integers};
 use half::f16;
 use std::ops::Range;
 
@@ -15,6 +15,28 @@ pub const fn strip_lines(precision: Precision) -> usize {
     PAGE_POSITIONS * precision.bytes() / size_of::<Line>()
 }
 
+/// How keys and values are stored, and with that how attention computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KvFormat {
+    /// IEEE's.
+    Floats(Precision),
+    /// Keys of 12 bits and values of 8, with scales for each position. Only [`Kernels::attend`] reads them.
+    Integers,
+}
+
+impl KvFormat {
+    /// Of the floats in a model that has this format. It also bounds what is cached as integers.
+    pub fn precision(self) -> Precision {
+        if let KvFormat::Floats(precision) = self { precision } else { Precision::Half }
+    }
+}
+
+impl From<Precision> for KvFormat {
+    fn from(precision: Precision) -> KvFormat {
+        KvFormat::Floats(precision)
+    }
+}
+
 /// What a [`KvCache`] holds for each position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KvShape {
@@ -25,18 +47,31 @@ pub struct KvShape {
     /// Whether the value is the start of the key, as in DeepSeek's latent attention. It is then stored once.
     pub value_is_in_key: bool,
     /// How keys and values are stored.
-    pub precision: Precision,
+    pub format: KvFormat,
 }
 
 impl KvShape {
     /// Separate keys and values of the same width.
-    pub fn new(width: usize, precision: Precision) -> KvShape {
-        KvShape { key_width: width, value_width: width, value_is_in_key: false, precision }
+    pub fn new(width: usize, format: KvFormat) -> KvShape {
+        KvShape { key_width: width, value_width: width, value_is_in_key: false, format }
     }
 
     /// The memory that one position takes.
     pub fn position_bytes(self) -> usize {
-        self.dimensions() * self.precision.bytes()
+        self.page_lines() * size_of::<Line>() / PAGE_POSITIONS
+    }
+
+    fn page_lines(self) -> usize {
+        match self.format {
+            KvFormat::Floats(precision) => self.dimensions() * strip_lines(precision),
+            KvFormat::Integers => self.strips() * PAGE_VECTORS,
+        }
+    }
+
+    /// For the kernels that read only floats.
+    pub(crate) fn float_precision(self) -> Precision {
+        let KvFormat::Floats(precision) = self.format else { panic!("the cache holds integers") };
+        precision
     }
 
     /// Those dimensions of a page that hold the values.
@@ -58,7 +93,7 @@ impl KvShape {
 pub struct KvCache {
     pub(crate) shape: KvShape,
     pub(crate) positions: usize,
-    /// Each is `[key's dimensions, value's][64 positions]`. Slots from `positions` on hold leftovers, to which
+    /// In floats, each is `[key's dimensions, value's][64 positions]`. Slots from `positions` on hold leftovers, to which
     /// attention gives a weight of exactly zero.
     pub(crate) pages: Vec<Lines>,
 }
@@ -68,6 +103,7 @@ impl KvCache {
     pub fn new(shape: KvShape) -> Self {
         assert!(shape.key_width > 0 && shape.value_width > 0, "heads are not empty");
         assert!(!shape.value_is_in_key || shape.value_width <= shape.key_width, "the value fits in the key");
+        assert!(shape.format != KvFormat::Integers || shape.suits_integers(), "sums do not overflow");
         Self { shape, positions: 0, pages: Vec::new() }
     }
 
@@ -76,9 +112,14 @@ impl KvCache {
         self.positions
     }
 
-    /// How it stores keys and values.
+    /// What it holds for each.
+    pub fn shape(&self) -> KvShape {
+        self.shape
+    }
+
+    /// That of its [format](KvFormat::precision).
     pub fn precision(&self) -> Precision {
-        self.shape.precision
+        self.shape.format.precision()
     }
 
     /// Appends one position. `value` is ignored if it [is in the key](KvShape::value_is_in_key).
@@ -86,13 +127,16 @@ impl KvCache {
         let shape = self.shape;
         assert!(key.len() == shape.key_width && (shape.value_is_in_key || value.len() == shape.value_width));
         let (page, slot) = (self.positions / PAGE_POSITIONS, self.positions % PAGE_POSITIONS);
-        let strip_lines = strip_lines(shape.precision);
         if slot == 0 {
-            self.pages.push(Lines::from_fn(shape.dimensions() * strip_lines, |_| Line::default()));
+            self.pages.push(Lines::from_fn(shape.page_lines(), |_| Line::default()));
         }
-        let strips = self.pages[page].make_mut().chunks_exact_mut(strip_lines);
-        for (strip, &float) in strips.zip(key.iter().chain(value)) {
-            match shape.precision {
+        self.positions += 1;
+        let page = self.pages[page].make_mut();
+        let KvFormat::Floats(precision) = shape.format else {
+            return integers::put(Kernels::best(), shape, page, slot, key, value);
+        };
+        for (strip, &float) in page.chunks_exact_mut(strip_lines(precision)).zip(key.iter().chain(value)) {
+            match precision {
                 Precision::Full => strip[slot / LANES].0[slot % LANES] = bounded(float),
                 Precision::Half => {
                     let half = f16::from_f32(bounded(float).clamp(f16::MIN.to_f32(), f16::MAX.to_f32()));
@@ -100,7 +144,6 @@ impl KvCache {
                 }
             }
         }
-        self.positions += 1;
     }
 
     /// Starts to fetch what the next two methods look at.
@@ -152,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_truncated_clone_shares_its_full_pages() {
-        let mut original = KvCache::new(KvShape::new(1, Precision::Half));
+        let mut original = KvCache::new(KvShape::new(1, Precision::Half.into()));
         (0..200).for_each(|position| original.push(&[position as f32], &[0.0]));
         let mut clone = original.clone();
         clone.truncate(130);

@@ -21,6 +21,7 @@
 mod attention;
 mod detect;
 mod exp;
+mod integers;
 mod kv_cache;
 mod line;
 mod linear;
@@ -34,8 +35,8 @@ mod sparse;
 mod threads;
 
 pub use attention::{Attention, AttentionScratch};
-pub use kv_cache::{KvCache, KvShape};
-pub use linear::{Arena, Format, Linear, Rows};
+pub use kv_cache::{KvCache, KvFormat, KvShape};
+pub use linear::{Arena, CODEBOOK_ENTRIES, Format, Linear, Packed, Rows};
 pub use linear_attention::LinearAttention;
 pub use matmul::Matrix;
 pub use precision::{MOST_ATTENDED, Precision, ShortFloat};

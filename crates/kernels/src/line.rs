@@ -5,8 +5,8 @@ use fearless_simd::{f32x16, prelude::*, u16x16, u32x16};
 pub const LANES: usize = 16;
 
 /// One vector in memory, which is also one cache line.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(64))]
+#[derive(Clone, Copy, Debug, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
 pub struct Line(pub [f32; LANES]);
 
 impl Line {

@@ -28,7 +28,8 @@ impl Kernels {
         let LinearAttention { queries, start, weights, ref dimensions } = attention;
         assert!(start + weights.len() <= cache.positions && dimensions.end <= cache.shape.value_width);
         assert!(queries.iter().all(|query| query.len() == cache.shape.key_width));
-        let run = if cache.shape.precision == Precision::Half { attend::<true> } else { attend::<false> };
+        let run =
+            if cache.shape.float_precision() == Precision::Half { attend::<true> } else { attend::<false> };
         run(self, cache, attention)
     }
 }
@@ -76,7 +77,7 @@ impl KvCache {
         assert!(position < self.positions);
         let lines = self.pages[position / PAGE_POSITIONS].get();
         let index = dimension * PAGE_POSITIONS + position % PAGE_POSITIONS;
-        match self.shape.precision {
+        match self.shape.float_precision() {
             Precision::Full => lines[index / LANES].0[index % LANES],
             Precision::Half => {
                 let halves: &[u16; 2 * LANES] = bytemuck::cast_ref(&lines[index / (2 * LANES)].0);

@@ -4,7 +4,7 @@ use crate::attention::Strips;
 use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, bounded};
 use crate::line::Line;
 use crate::pool::Lines;
-use crate::{Kernels, LARGE_TASK, Precision, ReadAhead, share_out};
+use crate::{Kernels, KvFormat, LARGE_TASK, Precision, ReadAhead, integers, share_out};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 
 /// So many heads share each read of a page, as in attention.
@@ -22,7 +22,7 @@ impl Kernels {
         queries: &[f32],
         weights: &[f32],
     ) -> Vec<f32> {
-        let (width, precision) = (cache.shape.key_width, cache.shape.precision);
+        let (width, precision) = (cache.shape.key_width, cache.shape.float_precision());
         assert!(positions <= cache.positions && queries.len() == weights.len() * width);
         assert!(weights.len().is_multiple_of(HEADS_TOGETHER));
         let columns = columns(queries, width);
@@ -43,7 +43,7 @@ impl Kernels {
     ///
     /// Each is one chain of fused multiply-adds over the dimensions.
     pub fn key_products(self, cache: &KvCache, positions: usize, queries: &[f32]) -> Vec<Vec<f32>> {
-        let (width, precision) = (cache.shape.key_width, cache.shape.precision);
+        let (width, precision) = (cache.shape.key_width, cache.shape.float_precision());
         assert!(positions <= cache.positions && queries.len().is_multiple_of(width));
         let multiply =
             if precision == Precision::Half { multiply_page::<true> } else { multiply_page::<false> };
@@ -135,8 +135,11 @@ impl KvCache {
                 Lines::from_fn(lines, |_| Line::default())
             }
         }));
-        let copy =
-            if self.shape.precision == Precision::Half { copy_slots::<u16> } else { copy_slots::<u32> };
+        let copy = match self.shape.format {
+            KvFormat::Floats(Precision::Full) => copy_slots::<u32>,
+            KvFormat::Floats(Precision::Half) => copy_slots::<u16>,
+            KvFormat::Integers => integers::copy,
+        };
         let copied =
             pages.iter_mut().zip(positions.chunks(PAGE_POSITIONS)).filter(|(_, page)| !is_in_place(page));
         share_out(&mut Vec::from_iter(copied), LARGE_TASK, |_, copied| {

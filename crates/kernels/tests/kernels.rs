@@ -2,13 +2,19 @@
 //! seeded model has.
 
 use half::f16;
-use relay_kernels::{Attention, AttentionScratch, KvCache, KvShape, Precision};
+use relay_kernels::{Attention, AttentionScratch, KvCache, KvFormat, KvShape, Precision};
 use relay_kernels::{Format, Kernels, Linear, Matrix, Rows};
 
 /// Scattered over `[-2, 2)`.
 fn values(seed: u32, count: usize) -> Vec<f32> {
     let hash = |index: u32| (index + 7919 * seed).wrapping_mul(index + 12345).wrapping_mul(0x9e37_79b9);
     (0..count as u32).map(|index| hash(index) as f32 / (1 << 30) as f32 - 2.0).collect()
+}
+
+/// The same, without a pattern that a Hadamard turn would find.
+fn noise(seed: u32, count: usize) -> Vec<f32> {
+    let mix = |bits: u32| (bits ^ bits >> 15).wrapping_mul(0x9e37_79b9);
+    (0..count as u32).map(|index| mix(mix(mix(seed << 16 | index))) as f32 / (1 << 30) as f32 - 2.0).collect()
 }
 
 /// Runs `kernel` on every instruction set: all must give the same bits, close to `expected`.
@@ -219,14 +225,17 @@ fn rms_norm_is_accurate() {
     check(&expected, |_| 1e-6, |kernels, outputs| kernels.rms_norm(&weights, 0.25, &inputs, outputs));
 }
 
-/// A key and a value for each of 200 positions, which 16 bits hold exactly.
+const FORMATS: [KvFormat; 3] =
+    [KvFormat::Floats(Precision::Full), KvFormat::Floats(Precision::Half), KvFormat::Integers];
+
+/// A key and a value for each of 1,100 positions, which 16 bits hold exactly.
 fn entries(shape: KvShape) -> Vec<(Vec<f32>, Vec<f32>)> {
-    let halves = |seed, count| Vec::from_iter(values(seed, count).iter().map(|&x| f16::from_f32(x).to_f32()));
+    let halves = |seed, count| Vec::from_iter(noise(seed, count).iter().map(|&x| f16::from_f32(x).to_f32()));
     let entry = |position: u32| {
         let value_seed = if shape.value_is_in_key { 7 } else { 1000 };
         (halves(7 + position, shape.key_width), halves(value_seed + position, shape.value_width))
     };
-    (0..200).map(entry).collect()
+    (0..1100).map(entry).collect()
 }
 
 fn cache_of(shape: KvShape, entries: &[(Vec<f32>, Vec<f32>)]) -> KvCache {
@@ -236,33 +245,38 @@ fn cache_of(shape: KvShape, entries: &[(Vec<f32>, Vec<f32>)]) -> KvCache {
 }
 
 fn attend(cache: &KvCache, attention: Attention<'_>, queries: &[f32]) -> Vec<u32> {
-    let mut outputs = vec![0.0; queries.len()];
+    let mut outputs = vec![0.0; queries.len() / cache.shape().key_width * cache.shape().value_width];
     Kernels::best().attend(cache, attention, queries, &mut AttentionScratch::default(), &mut outputs);
     outputs.into_iter().map(f32::to_bits).collect()
 }
 
 #[test]
 fn attention_is_a_softmax_over_the_window_and_the_sink() {
-    for precision in [Precision::Full, Precision::Half] {
-        let plain = |width| KvShape::new(width, precision);
+    // Rounding these values to 8 bits has a deviation of about 0.008, which averages out over the positions.
+    for (format, of_one_value) in FORMATS.into_iter().zip([0.0, 0.0, 0.04]) {
+        let plain = |width| KvShape::new(width, format);
         for (heads, shape, window, has_sinks) in [
             (4, plain(8), None, false),
             (3, plain(64), Some(1), true),
             (1, plain(24), Some(70), false),
             (6, KvShape { value_width: 16, ..plain(24) }, Some(16), true),
             (9, KvShape { value_width: 32, value_is_in_key: true, ..plain(40) }, None, false),
+            (2, plain(160), Some(600), true),
+            (5, KvShape { value_width: 256, value_is_in_key: true, ..plain(264) }, None, true),
         ] {
             let (queries, sinks) =
                 (values(6, heads * shape.key_width), values(5, heads * usize::from(has_sinks)));
             let (entries, scale) = (entries(shape), 0.2);
             let cache = cache_of(shape, &entries);
-            for end in [1usize, 2, 16, 17, 63, 64, 65, 134, 200] {
+            for end in [1usize, 2, 16, 17, 63, 64, 65, 134, 512, 513, 1100] {
                 let seen = &entries[end.saturating_sub(window.unwrap_or(end))..end];
-                let mut expected = Vec::new();
+                let (mut expected, mut tolerance) = (Vec::new(), 1e-5f64);
                 for (head, query) in queries.chunks(shape.key_width).enumerate() {
                     let weights = Vec::from_iter(seen.iter().map(|(key, _)| (dot(query, key) * 0.2).exp()));
                     let sink = sinks.get(head).map_or(0.0, |&sink| f64::from(sink).exp());
                     let total = sink + weights.iter().sum::<f64>();
+                    tolerance = tolerance
+                        .max(of_one_value * weights.iter().map(|w| w * w).sum::<f64>().sqrt() / total);
                     expected.extend((0..shape.value_width).map(|at| {
                         let terms = seen.iter().zip(&weights).map(|((_, value), w)| w * f64::from(value[at]));
                         terms.sum::<f64>() / total
@@ -271,7 +285,7 @@ fn attention_is_a_softmax_over_the_window_and_the_sink() {
                 let attention = Attention { position: end - 1, scale, window, sinks: &sinks };
                 check(
                     &expected,
-                    |_| 1e-5,
+                    |_| tolerance,
                     |kernels, outputs| {
                         kernels.attend(&cache, attention, &queries, &mut AttentionScratch::default(), outputs)
                     },
@@ -283,7 +297,7 @@ fn attention_is_a_softmax_over_the_window_and_the_sink() {
 
 #[test]
 fn later_positions_and_other_heads_change_no_bit_of_attention() {
-    for shape in [Precision::Full, Precision::Half].map(|precision| KvShape::new(8, precision)) {
+    for shape in FORMATS.map(|it| KvShape::new(8, it)) {
         let (entries, queries) = (entries(shape), values(6, 5 * 8));
         let attention = Attention { position: 69, scale: 0.3, window: Some(40), sinks: &[] };
         let mut cache = cache_of(shape, &entries[..70]);
@@ -296,7 +310,10 @@ fn later_positions_and_other_heads_change_no_bit_of_attention() {
 
 #[test]
 fn a_clone_that_is_cut_back_and_continued_leaves_the_original_alone() {
-    let shape = KvShape::new(8, Precision::Half);
+    FORMATS.into_iter().for_each(|format| cut_back_and_continue(KvShape::new(8, format)));
+}
+
+fn cut_back_and_continue(shape: KvShape) {
     let (entries, queries) = (entries(shape), values(6, 8));
     let last = |cache: &KvCache| {
         attend(
@@ -311,4 +328,84 @@ fn a_clone_that_is_cut_back_and_continued_leaves_the_original_alone() {
     entries[..5].iter().for_each(|(key, value)| clone.push(key, value));
     assert_eq!(last(&clone), last(&cache_of(shape, &[&entries[..100], &entries[..5]].concat())));
     assert_eq!(last(&original), last(&cache_of(shape, &entries)));
+}
+
+#[test]
+fn gathered_positions_attend_as_if_no_others_had_come() {
+    let chosen = Vec::from_iter((3..400).step_by(5).take(64).chain(448..512).chain([700, 777, 1099]));
+    for (format, value_is_in_key) in FORMATS.into_iter().flat_map(|format| [(format, false), (format, true)])
+    {
+        let shape = KvShape { key_width: 104, value_width: 96, value_is_in_key, format };
+        let (entries, queries) = (entries(shape), values(6, 104));
+        let attention = Attention { position: chosen.len() - 1, scale: 0.1, window: None, sinks: &[] };
+        let only = cache_of(shape, &Vec::from_iter(chosen.iter().map(|&at| entries[at].clone())));
+        let gathered = cache_of(shape, &entries).gather(&chosen);
+        assert_eq!(attend(&gathered, attention, &queries), attend(&only, attention, &queries));
+    }
+}
+
+#[test]
+fn the_largest_integers_do_not_overflow() {
+    // The turn makes all dimensions of these equally large.
+    let spike = |size: f32| [&[size][..], &[0.0; 511]].concat();
+    let entries = Vec::from_iter(
+        (0..128).map(|at| if at < 64 { (spike(-1.0), spike(0.0)) } else { (spike(1.0), spike(1.0)) }),
+    );
+    let cache = cache_of(KvShape::new(512, KvFormat::Integers), &entries);
+    let attention = Attention { position: 127, scale: 0.5, window: None, sinks: &[] };
+    let expected = spike(1.0 / (1.0 + (-1.0f32).exp())).into_iter().map(f64::from).collect::<Vec<_>>();
+    check(
+        &expected,
+        |_| 1e-4,
+        |kernels, outputs| {
+            kernels.attend(&cache, attention, &spike(1.0), &mut AttentionScratch::default(), outputs)
+        },
+    );
+}
+
+#[test]
+fn large_dimensions_of_integer_keys_do_not_drown_the_others() {
+    // Two dimensions within the latent, and the whole rotary part. The queries are as much smaller there.
+    let factor = |dimension: usize| {
+        if dimension >= 128 {
+            1024.0
+        } else if dimension % 64 == 9 {
+            16.0
+        } else {
+            1.0
+        }
+    };
+    let result = |format| {
+        let mut cache =
+            KvCache::new(KvShape { key_width: 136, value_width: 128, value_is_in_key: true, format });
+        for position in 0..100 {
+            cache.push(
+                &Vec::from_iter(noise(position, 136).iter().enumerate().map(|(at, x)| x * factor(at))),
+                &[],
+            );
+        }
+        let query = Vec::from_iter(noise(500, 136).iter().enumerate().map(|(at, x)| x / factor(at)));
+        attend(&cache, Attention { position: 99, scale: 0.1, window: None, sinks: &[] }, &query)
+    };
+    for (found, known) in result(KvFormat::Integers).into_iter().zip(result(Precision::Full.into())) {
+        assert!((f32::from_bits(found) - f32::from_bits(known)).abs() < 0.02);
+    }
+}
+
+#[test]
+fn values_that_are_in_integer_keys_are_rounded_without_a_bias() {
+    let mut cache = KvCache::new(KvShape {
+        key_width: 512,
+        value_width: 512,
+        value_is_in_key: true,
+        format: KvFormat::Integers,
+    });
+    for position in 0..2000 {
+        let key = noise(position / 2, 512);
+        cache.push(&Vec::from_iter(key.iter().map(|x| if position % 2 == 0 { *x } else { -x })), &[]);
+    }
+    let means =
+        attend(&cache, Attention { position: 1999, scale: 0.0, window: None, sinks: &[] }, &[0.0; 512]);
+    // Turning back gathers a common bias into one dimension, where rounding all ties upwards would leave 0.02.
+    assert!(means.into_iter().all(|mean| f32::from_bits(mean).abs() < 1e-3));
 }

@@ -113,7 +113,9 @@ impl Cache {
     /// The last position up to `wanted` to which it can be cut back for a prefix.
     pub fn cut(&self, wanted: u32) -> u32 {
         match self.memory {
-            Memory::Recurrent(_) => Recurrence::cut(wanted, self.positions()),
+            Memory::Recurrent(_) | Memory::Device(DeviceCache { state: Some(_), .. }) => {
+                Recurrence::cut(wanted, self.positions())
+            }
             _ => wanted - wanted % PAGE_POSITIONS,
         }
     }

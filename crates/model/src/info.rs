@@ -3,6 +3,7 @@
 use crate::{CacheRoom, InputError, Precision, Recurrence, RowShape};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A model's identity and outer shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +49,13 @@ impl ModelInfo {
     /// Whether a character neither steers a terminal nor reorders its text.
     pub fn is_printable(c: char) -> bool {
         !c.is_control() && !matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    }
+
+    /// Names the same weights in every release, whatever its arithmetic. Users keep it, in invitations.
+    pub fn lasting_id(&self) -> u64 {
+        /// That of the release whose invitations must stay valid.
+        const REVISION: u64 = 3;
+        self.manifest.map_or(self.id, |hash| xxh3_64_with_seed(&hash, REVISION))
     }
 
     /// The shape of the rows at a boundary.

@@ -6,10 +6,11 @@
 use crate::decoder::Layer;
 use crate::seeded::{self, Seeded};
 use crate::{Block, Digest, Kernels, Lane, ModelError, block::Weights, random};
-use relay_kernels::{Format, Linear, Precision, Rows};
+use relay_kernels::{Format, KvFormat, Linear, Precision, Rows};
 
 const LAYER_ANSWER: &str = "a025c805d85780b3";
 const HALF_LAYER_ANSWER: &str = "a5650c573eb5be31";
+const INTEGER_LAYER_ANSWER: &str = "c6e0f36a499e1d69";
 const FORMATS_ANSWER: &str = "5f5210095dd401a1";
 /// More than a page of the cache.
 const POSITIONS: usize = 80;
@@ -19,8 +20,9 @@ const OUTPUTS: usize = 80;
 
 /// Passes rows through a whole layer and, for a model that is read from files, through every format of weights.
 pub(crate) fn check(kernels: Kernels, has_files: bool) -> Result<(), ModelError> {
-    expect("a decoder layer", layer(kernels, Precision::Full), LAYER_ANSWER)?;
-    expect("a decoder layer in 16 bits", layer(kernels, Precision::Half), HALF_LAYER_ANSWER)?;
+    expect("a decoder layer", layer(kernels, Precision::Full.into()), LAYER_ANSWER)?;
+    expect("a decoder layer in 16 bits", layer(kernels, Precision::Half.into()), HALF_LAYER_ANSWER)?;
+    expect("attention in integers", layer(kernels, KvFormat::Integers), INTEGER_LAYER_ANSWER)?;
     // These start threads, which a seeded model has no other use for.
     if has_files { expect("stored weights", formats(kernels), FORMATS_ANSWER) } else { Ok(()) }
 }
@@ -36,12 +38,12 @@ fn expect(sum: &'static str, outputs: Vec<f32>, known: &'static str) -> Result<(
     if digest.to_string() == known { Ok(()) } else { Err(ModelError::WrongArithmetic { sum, digest, known }) }
 }
 
-fn layer(kernels: Kernels, precision: Precision) -> Vec<f32> {
+fn layer(kernels: Kernels, format: KvFormat) -> Vec<f32> {
     let config = seeded::config(1);
     let block = Block(Weights::Decoder(Box::new(Layer::load(
         &config,
         kernels,
-        precision,
+        format,
         0,
         &Seeded::block(&config, 0),
     ))));

@@ -9,15 +9,19 @@ use crate::text::{TemplateSource, Text, TextSettings};
 use crate::{
     Block, CacheCost, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Recurrence,
 };
-use crate::{NotFinite, Outline, Part, Precision, RowShape, Sampling, hashed, known_answer, seeded};
+use crate::{
+    KvFormat, NotFinite, Outline, Part, Precision, RowShape, Sampling, hashed, known_answer, seeded,
+};
 use rayon::prelude::*;
 use std::sync::{Arc, LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Part of every checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
+/// Part of every quantised checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
 /// differ never share a swarm.
-const ARITHMETIC_REVISION: u64 = 3;
-/// The same for `seeded` and `hashed`, whose bits revisions 2 and 3 left as they were.
+const ARITHMETIC_REVISION: u64 = 4;
+/// The same for checkpoints in floats, whose bits revision 4 left as they were.
+const FLOATS_REVISION: u64 = 3;
+/// The same for `seeded` and `hashed`, whose bits revisions 2 to 4 left as they were.
 const BUILT_IN_REVISION: u64 = 1;
 
 /// A tokenizer takes about 500 bytes for each token. The lower end is about as many as 2 MiB of English have, and the
@@ -353,14 +357,12 @@ impl Model {
         }
     }
 
+    pub(crate) fn kv_format(&self) -> KvFormat {
+        self.checkpoint().map_or(self.info.precision.into(), |checkpoint| checkpoint.manifest.kv_format())
+    }
+
     fn block_of(&self, config: &Config, index: u16, source: &dyn Source) -> Block {
-        Block(Weights::Decoder(Box::new(Layer::load(
-            config,
-            self.kernels,
-            self.info.precision,
-            index,
-            source,
-        ))))
+        Block(Weights::Decoder(Box::new(Layer::load(config, self.kernels, self.kv_format(), index, source))))
     }
 
     /// `None` for `hashed`.
@@ -388,26 +390,27 @@ impl Model {
 
 impl From<Checkpoint> for Model {
     fn from(checkpoint: Checkpoint) -> Model {
-        let (config, precision) = (&checkpoint.manifest.config, checkpoint.manifest.precision());
+        let (config, format) = (&checkpoint.manifest.config, checkpoint.manifest.kv_format());
+        let revision = if format == KvFormat::Integers { ARITHMETIC_REVISION } else { FLOATS_REVISION };
         let Config { width, vocabulary, context, .. } = *config;
         let inputs: Arc<[RowShape]> = config.boundaries().map(|boundary| boundary.shape()).collect();
         let info = ModelInfo {
             name: checkpoint.name.clone(),
-            id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
+            id: xxh3_64_with_seed(&checkpoint.hash(), revision),
             manifest: Some(checkpoint.hash()),
-            precision,
+            precision: format.precision(),
             blocks: config.blocks(),
             width,
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
-            recurrence: CacheCost::of_blocks(config, precision)
+            recurrence: CacheCost::of_blocks(config, format)
                 .filter_map(CacheCost::recurrence)
                 .reduce(Recurrence::max),
             upkeep: config
                 .layers
                 .iter()
-                .map(|layer| layer.attention.upkeep(config.width, precision))
+                .map(|layer| layer.attention.upkeep(config.width, format))
                 .max()
                 .unwrap_or(0),
             inputs: Some(inputs).filter(|inputs| inputs.iter().any(|&row| row != RowShape::plain(width))),

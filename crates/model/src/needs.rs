@@ -4,9 +4,9 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, ModelError, Part, Precision, Recurrence, RowShape};
+use crate::{Block, KvFormat, Lane, Model, ModelError, Part, Recurrence, RowShape, random};
 use relay_kernels::Format;
-use std::iter;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Blocks beyond these bytes are not timed: by then they have left the CPU's caches between turns.
@@ -49,10 +49,9 @@ impl CacheCost {
         }
     }
 
-    pub(crate) fn of_blocks(config: &Config, precision: Precision) -> impl Iterator<Item = CacheCost> {
+    pub(crate) fn of_blocks(config: &Config, format: KvFormat) -> impl Iterator<Item = CacheCost> {
         (0..config.blocks()).zip(&config.layers).map(move |(index, layer)| {
-            match (layer.attention.cache_cost(config.width, precision), config.streams().zip(config.ngrams()))
-            {
+            match (layer.attention.cache_cost(config.width, format), config.streams().zip(config.ngrams())) {
                 (CacheCost::Recurrent(own), Some((streams, ngrams))) if ngrams.block == index => {
                     CacheCost::Recurrent(ngrams.add_to(own, streams.count, config.width))
                 }
@@ -80,7 +79,7 @@ impl Footprint {
         self.block + self.all_caches(Footprint::useful_positions(context)) / self.caches.len() as u64
     }
 
-    /// The most that one position takes in a block that has keys and values. No other block runs on a device.
+    /// The most that one position takes in a block that has keys and values.
     pub fn position(&self) -> u64 {
         let bytes = |cost: &CacheCost| if let CacheCost::Position(bytes) = *cost { bytes } else { 0 };
         self.caches.iter().map(bytes).max().unwrap_or(0)
@@ -117,7 +116,7 @@ impl Model {
         let charged = |cost: CacheCost| {
             cost.recurrence().and(self.info().recurrence).map_or(cost, CacheCost::Recurrent)
         };
-        let caches = |config| CacheCost::of_blocks(config, self.info().precision).map(charged).collect();
+        let caches = |config| CacheCost::of_blocks(config, self.kv_format()).map(charged).collect();
         let activation = (self.info().longest_row() * size_of::<f32>()) as u64;
         match &self.origin {
             Origin::Hashed => {
@@ -177,46 +176,71 @@ impl Model {
     /// Times this machine as a holder of `blocks` blocks, at the start of a session. Zeros stand in for a
     /// checkpoint's weights, since they take as long and need not be fetched first.
     ///
-    /// If the model's device takes only some blocks, it is the slower CPU that is timed.
+    /// If the model's device takes only some blocks, it is the mean over all.
     pub fn measure(&self, blocks: u16) -> Result<Speed, ModelError> {
-        let Some(index) = self.largest_on_cpu() else {
-            let time = self.device_timer(blocks)?;
-            return Speed::of(DEVICE_BATCH, time);
-        };
-        let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
-        let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
-        Speed::of(BATCH, |batch| {
-            Ok(self.on_threads(|| time_step(&blocks, self.info().input(index), batch)) / timed)
+        let of_each = self.divided().map(|(index, share)| {
+            let Speed { step, position } = if self.is_split(index) {
+                // A second turn of the same block would find its experts in the CPU's cache.
+                Speed::of(BATCH, self.device_timer(index, 1)?)?
+            } else if self.device_of(index).is_some() {
+                Speed::of(DEVICE_BATCH, self.device_timer(index, (f32::from(blocks) * share).ceil() as u16)?)?
+            } else {
+                let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
+                let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
+                Speed::of(BATCH, |batch| {
+                    Ok(self.on_threads(|| time_step(&blocks, self.info().input(index), batch)) / timed)
+                })?
+            };
+            Ok([step, position].map(|time| time.mul_f32(share)))
+        });
+        let of_each = of_each.collect::<Result<Vec<_>, ModelError>>()?;
+        let [step, position] = [0, 1].map(|which| of_each.iter().map(|times| times[which]).sum());
+        Ok(Speed { step, position })
+    }
+
+    fn is_split(&self, block: u16) -> bool {
+        self.device_of(block).is_some_and(|device| device.splits(block))
+    }
+
+    /// For the blocks on the CPU, on the device and on both, if there are any: the largest of those, and their share of all.
+    fn divided(&self) -> impl Iterator<Item = (u16, f32)> {
+        [(false, false), (true, false), (true, true)].into_iter().filter_map(move |kind| {
+            let all = self.info().blocks;
+            let blocks = (0..all).filter(|&it| (self.device_of(it).is_some(), self.is_split(it)) == kind);
+            Some((self.largest_of(blocks.clone())?, blocks.count() as f32 / f32::from(all)))
         })
     }
 
-    /// Gives the time that so many rows take in each of `blocks` blocks. One block stands for all, so that a call's own
+    /// Gives the time that so many rows take in each of `blocks` blocks. Block `index` stands for all, so that a call's own
     /// cost is shared among as many as it will be.
-    fn device_timer(&self, blocks: u16) -> Result<impl Fn(u32) -> Result<Duration, ModelError>, ModelError> {
-        let (device, checkpoint) = self.device().zip(self.checkpoint()).expect("it takes all blocks");
-        let index = self.largest_block();
+    fn device_timer(
+        &self,
+        index: u16,
+        blocks: u16,
+    ) -> Result<impl Fn(u32) -> Result<Duration, ModelError>, ModelError> {
+        let (device, checkpoint) = self.device().zip(self.checkpoint()).expect("it takes the block");
         let block = device.load_block(index, &PartWeights::blank(checkpoint, Part::Block(index)))?;
         Ok(move |rows: u32| {
             let mut caches = vec![DeviceCache::default(); blocks.into()];
-            let (rows, start) = (&mut vec![1.0; rows as usize * self.info().width], Instant::now());
+            let (rows, start) = (&mut fresh_rows(self.info().input(index), rows), Instant::now());
             let lane = DeviceLane { caches: caches.iter_mut().collect(), rows };
-            device.forward(&vec![&block; blocks.into()], &mut [lane])?;
+            self.on_threads(|| device.forward(&vec![&block; blocks.into()], &mut [lane]))?;
             Ok(start.elapsed() / u32::from(blocks))
         })
     }
 
-    fn largest_on_cpu(&self) -> Option<u16> {
-        self.largest_of((0..self.info().blocks).filter(|&index| self.device_of(index).is_none()))
-    }
-
     /// Times one position of a prompt through one block, likewise.
     pub fn measure_prefill(&self) -> Result<Duration, ModelError> {
-        let Some(index) = self.largest_on_cpu() else {
-            return Ok(median_of(PREFILL_ROWS, &self.device_timer(1)?)? / PREFILL_ROWS);
-        };
+        self.divided().map(|(index, share)| Ok(self.time_prefill(index)?.mul_f32(share))).sum()
+    }
+
+    fn time_prefill(&self, index: u16) -> Result<Duration, ModelError> {
+        if self.device_of(index).is_some() {
+            return Ok(median_of(PREFILL_ROWS, &self.device_timer(index, 1)?)? / PREFILL_ROWS);
+        }
         let block = self.block_without_files(index);
         let time = |rows: u32| {
-            let (mut cache, mut rows) = (block.new_cache(), ones(self.info().input(index), rows));
+            let (mut cache, mut rows) = (block.new_cache(), fresh_rows(self.info().input(index), rows));
             let start = Instant::now();
             self.on_threads(|| block.forward(&mut [Lane { cache: &mut cache, rows: &mut rows }]));
             Ok(start.elapsed())
@@ -227,8 +251,7 @@ impl Model {
 
 /// Times a decode step of `batch` sessions through each of `blocks`, which all take rows of the shape `input`.
 fn time_step(blocks: &[Block], input: RowShape, batch: u32) -> Duration {
-    let pass = |block: &Block, caches: &mut Vec<_>| {
-        let mut rows = vec![ones(input, 1); batch as usize];
+    let pass = |block: &Block, caches: &mut Vec<_>, mut rows: Vec<Vec<f32>>| {
         block.forward(&mut Vec::from_iter(
             caches.iter_mut().zip(&mut rows).map(|(cache, rows)| Lane { cache, rows }),
         ));
@@ -236,15 +259,18 @@ fn time_step(blocks: &[Block], input: RowShape, batch: u32) -> Duration {
     let mut caches: Vec<_> = blocks.iter().map(|block| vec![block.new_cache(); batch as usize]).collect();
     // The first position allocates the caches, so only the second is like the rest.
     let [_, second] = [(); 2].map(|()| {
-        let start = Instant::now();
-        blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches));
+        let (rows, start) = (Vec::from_iter((0..batch).map(|_| fresh_rows(input, 1))), Instant::now());
+        blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches, rows.clone()));
         start.elapsed()
     });
     second
 }
 
-fn ones(shape: RowShape, rows: u32) -> Vec<f32> {
-    shape.rows(rows as usize, iter::repeat(1.0))
+/// Rows that differ from each other and from all earlier ones, and so choose other experts.
+fn fresh_rows(shape: RowShape, rows: u32) -> Vec<f32> {
+    static DRAWS: AtomicU64 = AtomicU64::new(0);
+    let seed = DRAWS.fetch_add(1, Relaxed);
+    shape.rows(rows as usize, (0..).map(|index| (2.0 * random::unit(seed, index) - 1.0) as f32))
 }
 
 fn median_of(rows: u32, time: &impl Fn(u32) -> Result<Duration, ModelError>) -> Result<Duration, ModelError> {

@@ -1,5 +1,6 @@
 //! The pieces in which a KV cache grows and is cut back, and in which a device holds it.
 
+use crate::decoder::RecurrentCache;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -16,6 +17,8 @@ pub struct DeviceCache {
     pub positions: u32,
     /// Of [`PAGE_POSITIONS`] each.
     pub pages: Vec<Arc<dyn Page>>,
+    /// A recurrent block has this in their place, in the machine's memory.
+    pub(crate) state: Option<Box<RecurrentCache>>,
 }
 
 /// A page of KV cache, which is free again once it is dropped.
@@ -27,6 +30,9 @@ pub trait Page: Debug + Send + Sync {
 impl DeviceCache {
     /// Forgets all from `positions` on.
     pub fn truncate(&mut self, positions: u32) {
+        if let Some(state) = self.state.as_mut().filter(|_| positions < self.positions) {
+            state.truncate(positions as usize);
+        }
         self.positions = self.positions.min(positions);
         self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS) as usize);
     }

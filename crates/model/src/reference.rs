@@ -45,11 +45,10 @@ impl Reference {
     /// A pass fails if their files have changed or gone by then, or if the device fails. Methods that return no error
     /// then panic: they are for a model that is resident on the CPU.
     pub fn within(model: Arc<Model>, memory: u64, device_memory: u64) -> Result<Self, ModelError> {
-        let (footprint, blocks) = (model.footprint(), model.info().blocks);
-        let Footprint { block, ends, .. } = footprint;
+        let (Footprint { block, ends, .. }, blocks) = (model.footprint(), model.info().blocks);
         let fitting_on_device = model.device().map(|device| device.memory()[0]).map_or(0, |needs| {
             device_memory.saturating_sub(needs.head + needs.working)
-                / (needs.block + u64::from(Footprint::USEFUL_POSITIONS) * footprint.position())
+                / (needs.block + u64::from(Footprint::USEFUL_POSITIONS) * needs.position)
         });
         let taken = (0..blocks).filter(|&index| model.device_of(index).is_some());
         let on_device = Vec::from_iter(taken.take(fitting_on_device as usize));

@@ -1,11 +1,14 @@
 //! Why a node could not start, or had to stop.
 
+use std::cmp::Ordering;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use relay_model::{ModelError, Part};
 use relay_protocol::Span;
+
+use crate::MemberName;
 
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -18,10 +21,10 @@ pub enum NetError {
     #[error("cannot look up the host of {0}; check its spelling, and that this machine is online")]
     UnknownHost(String),
     #[error(
-        "the node at {address} speaks another version of the protocol, {theirs}, and this build speaks {ours}; \
-         run the same release on both"
+        "the node at {address} speaks another version of the protocol, {theirs}, and this build speaks {ours}; {}",
+        who_upgrades(*.ours_is)
     )]
-    OtherVersion { address: String, ours: String, theirs: String },
+    OtherVersion { address: String, ours: String, theirs: String, ours_is: Option<Ordering> },
     #[error(
         "no node answers at {0}; check that it is running, that this is the address it printed, \
          and that both have the same invitation or --swarm-key, or none"
@@ -44,6 +47,17 @@ pub enum NetError {
     BadKey { path: PathBuf, source: io::Error },
     #[error("cannot write a new key to {}; choose another file", path.display())]
     NewKey { path: PathBuf, source: io::Error },
+    #[error(
+        "the founder has removed `{0}` from this swarm, so this invitation no longer works; ask for a new one"
+    )]
+    Removed(MemberName),
+    #[error("only the founder of a swarm can invite and remove its members")]
+    NotFounder,
+    #[error(
+        "a member's name has at most {} letters, digits and `.-_@`, begins with a letter or a digit, and is not `founder`",
+        MemberName::MOST_BYTES
+    )]
+    BadName,
     #[error("cannot create a timer; raise the limit on open files")]
     Timer(#[source] io::Error),
     #[error(transparent)]
@@ -58,6 +72,16 @@ fn tell_apart(ours: &str, theirs: &str) -> String {
         " of that name: its files differ, or its release reads them differently".into()
     } else {
         format!(", `{ours}`")
+    }
+}
+
+fn who_upgrades(ours_is: Option<Ordering>) -> &'static str {
+    match ours_is {
+        Some(Ordering::Less) => "this build is too old for that swarm, so upgrade it",
+        Some(Ordering::Greater) => {
+            "that node is too old for this build, so have it upgraded, or run its release here"
+        }
+        _ => "run the same release on both",
     }
 }
 

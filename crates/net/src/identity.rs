@@ -71,6 +71,10 @@ impl Identity {
         NodeId(self.keys.public().to_bytes())
     }
 
+    pub(crate) fn has_signed(signer: NodeId, text: &[u8], signature: &Signature) -> bool {
+        PublicKey::try_from_bytes(&signer.0).is_ok_and(|key| key.verify(text, signature.0.as_flattened()))
+    }
+
     fn read(path: &Path, mut bytes: Vec<u8>) -> io::Result<Identity> {
         if let Ok(secret) = bytes[..].try_into() {
             // Earlier releases kept only the secret. Any program's 32 bytes look the same, so the file stays as it is.
@@ -112,7 +116,7 @@ impl Keys for Identity {
     }
 
     fn check(&self, signer: NodeId, text: &[u8], signature: &Signature) -> bool {
-        PublicKey::try_from_bytes(&signer.0).is_ok_and(|key| key.verify(text, signature.0.as_flattened()))
+        Identity::has_signed(signer, text, signature)
     }
 }
 

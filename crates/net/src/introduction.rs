@@ -1,5 +1,6 @@
 //! Finding a swarm, and asking which model it runs, before joining it.
 
+use std::cmp::Ordering;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -85,7 +86,7 @@ async fn introduce(
 
 async fn ask_model(stream: &mut Stream) -> io::Result<ModelInfo> {
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
-    outbox.greet(&Hello { model: None, listens: None, caller_port: None })?;
+    outbox.greet(&Hello { model: None, listens: None, caller_port: None, reads_coded: false })?;
     poll_fn(|cx| outbox.poll_write(cx, stream, None)).await?;
     match poll_fn(|cx| inbox.poll_frame(cx, stream, &mut [0; 256])).await? {
         Frame::Hello(hello) => {
@@ -100,12 +101,16 @@ async fn ask_model(stream: &mut Stream) -> io::Result<ModelInfo> {
 async fn explain_refusal(address: &JoinAddress, key: Option<SwarmKey>) -> NetError {
     let (ours, spell) =
         (About::starting(None), |it: &About| format!("{} (relay {})", it.protocol, it.release));
-    let theirs = match About::ask(&address.0, key).await {
-        Ok(about) if about.protocol != ours.protocol => spell(&about),
+    let number = |it: &About| it.protocol.rsplit('/').next()?.parse::<f64>().ok();
+    let (theirs, ours_is) = match About::ask(&address.0, key).await {
+        Ok(about) if about.protocol != ours.protocol => (
+            spell(&about),
+            number(&ours).zip(number(&about)).and_then(|(ours, theirs)| ours.partial_cmp(&theirs)),
+        ),
         Err(error) if error.get_ref().is_some_and(|cause| cause.is::<NegotiationError>()) => {
-            "one too old to say which".to_owned()
+            ("one too old to say which".to_owned(), Some(Ordering::Greater))
         }
         _ => return unreachable(&[address]),
     };
-    NetError::OtherVersion { address: address.to_string(), ours: spell(&ours), theirs }
+    NetError::OtherVersion { address: address.to_string(), ours: spell(&ours), theirs, ours_is }
 }

@@ -3,6 +3,7 @@
 //! Totals are saved before anybody is shown them, so that a peer that is killed comes back with no less than it last showed.
 //! Prometheus would take a counter that fell by one for a counter that had begun again, and count all of it as new work.
 
+use std::ops::AddAssign;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,13 @@ pub struct Given {
     pub block_positions: u64,
     /// Bytes of weights given to other nodes.
     pub given_bytes: u64,
+}
+
+impl AddAssign for Given {
+    fn add_assign(&mut self, more: Given) {
+        self.block_positions = self.block_positions.saturating_add(more.block_positions);
+        self.given_bytes = self.given_bytes.saturating_add(more.given_bytes);
+    }
 }
 
 type Save = dyn FnMut(Given) + Send;
@@ -45,11 +53,9 @@ impl Ledger {
         Ledger { earlier, save: Some(Arc::new(Mutex::new(save_if_higher))) }
     }
 
-    pub(crate) fn totals_with(&self, this_run: Given) -> Given {
-        Given {
-            block_positions: self.earlier.block_positions.saturating_add(this_run.block_positions),
-            given_bytes: self.earlier.given_bytes.saturating_add(this_run.given_bytes),
-        }
+    pub(crate) fn totals_with(&self, mut this_run: Given) -> Given {
+        this_run += self.earlier;
+        this_run
     }
 
     pub(crate) async fn save(&self, totals: Given) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relay_protocol::{Advert, Computed, Contact, Input};
+use relay_protocol::{Advert, Computed, Contact, Input, Job};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{About, JoinAddress, Ledger};
@@ -53,6 +53,10 @@ pub struct Tally {
     pub connections_lost: u64,
 }
 
+pub(crate) fn block_positions(job: &Job) -> u64 {
+    u64::from(job.positions) * u64::from(job.pass.len())
+}
+
 impl Tally {
     pub(crate) fn count(&mut self, input: &Input) {
         match input {
@@ -60,8 +64,7 @@ impl Tally {
             Input::Lost(_) => self.connections_lost += 1,
             Input::Computed(Computed::Batch(jobs)) if jobs.iter().any(|job| job.slot.is_replica()) => {
                 self.batches += 1;
-                self.block_positions +=
-                    jobs.iter().map(|job| u64::from(job.positions) * u64::from(job.pass.len())).sum::<u64>();
+                self.block_positions += jobs.iter().map(block_positions).sum::<u64>();
             }
             _ => {}
         }

@@ -46,10 +46,11 @@ use relay_lab::link::Nanos;
 use relay_lab::scenario::Scenario;
 use relay_lab::world::{Director, Observation, Progress, RunOptions, key_name};
 
-/// Runs `scenario`, with the peers' data folders under `dir` while it lasts, and calls `progress` once a
-/// second. However it ends, no process is left.
+/// Runs `scenario` on a `model` of its depth, with the peers' data folders under `dir` while it lasts, and calls `progress`
+/// once a second. However it ends, no process is left.
 pub fn run(
     scenario: &Scenario,
+    model: ModelSpec,
     options: &RunOptions,
     dir: &Path,
     progress: impl FnMut(&Status),
@@ -57,13 +58,14 @@ pub fn run(
     // These listen on loopback alone.
     #[cfg(target_os = "linux")]
     turns::lay_out_alike();
-    play(scenario, options, None, dir, progress)
+    play(scenario, model, options, None, dir, progress)
 }
 
 /// Runs one host's part of `scenario`, and leaves its record in `dir`. A host without clients may start
 /// late, or again after losing its power: its peers then come back with the disks that they had.
 pub fn run_part(
     scenario: &Scenario,
+    model: ModelSpec,
     options: &RunOptions,
     part: &Part,
     dir: &Path,
@@ -74,7 +76,7 @@ pub fn run_part(
         return Err(Error::TooLate(late));
     }
     let recorder = Recorder::open(dir, part, late.is_some()).map_err(Error::doing("begin the record"))?;
-    let history = play(scenario, options, Some((part, &recorder)), dir, progress)?;
+    let history = play(scenario, model, options, Some((part, &recorder)), dir, progress)?;
     let lines =
         history.peers.into_iter().map(Entry::Peer).chain(history.faults.into_iter().map(Entry::Fault));
     let lines = lines.chain(history.sessions.into_iter().map(Entry::Session));
@@ -84,6 +86,7 @@ pub fn run_part(
 
 fn play(
     scenario: &Scenario,
+    model: ModelSpec,
     options: &RunOptions,
     part: Option<(&Part, &Recorder)>,
     dir: &Path,
@@ -93,7 +96,6 @@ fn play(
         return Err(Error::Drafts);
     }
     let (part, recorder) = part.unzip();
-    let model = ModelSpec::Seeded(scenario.model.blocks);
     let mut director = Director::new(scenario, Model::open(&model)?.info(), options);
     part.inspect(|part| director.keep_to(part));
     limits::raise_open_files(&director)?;

@@ -2,6 +2,10 @@
 //!
 //! The input follows from who asks, so a stranger who passes the challenge on gets the answer to another. Nor can it have the
 //! input computed as a session: no real activation looks like it, and no replica takes rows that do.
+//!
+//! Every block, even block 0, is given the same two rows. Each value is made from one byte of BLAKE3's extended output, with
+//! the asker's id as the key and the stamp's 8 little-endian bytes as the text. Its magnitude is 2.25 + (the low four bits) /
+//! 64, and it is negative if the top bit is set.
 
 use relay_model::RowShape;
 

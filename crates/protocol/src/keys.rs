@@ -1,4 +1,12 @@
 //! Signatures, which the driver makes and checks, and the secrets that guard a client's replicas.
+//!
+//! `docs/PROTOCOL.md` defines a reader's first capability token, from a 128-bit SipHash. For a tap, the token is combined by
+//! XOR with the first 8 bytes of the SipHash of the ASCII bytes `tap`, keyed with that whole hash. So a tap's reader can ask
+//! for nothing else.
+//!
+//! A peer whose token was revoked, and that is taken back, gets the token of its next *generation*, from 1 on. That is the
+//! SipHash of the generation's two bytes, low byte first, keyed with the same whole hash: its first 8 bytes, shifted left by 16
+//! bits, with the generation in those bits.
 
 use std::fmt::Debug;
 

@@ -36,9 +36,11 @@ impl Code {
         }
         if let Some(error) = cause.downcast_ref() {
             return Some(match error {
-                NetError::OtherModel { .. } | NetError::BadKey { .. } | NetError::NewKey { .. } => {
-                    Code::BadInput
-                }
+                NetError::Removed(_)
+                | NetError::BadName
+                | NetError::OtherModel { .. }
+                | NetError::BadKey { .. }
+                | NetError::NewKey { .. } => Code::BadInput,
                 NetError::Unreachable(_) | NetError::UnknownHost(_) => Code::Unreachable,
                 NetError::NoWeights(_) => Code::NoHolder,
                 _ => Code::Failed,
@@ -68,6 +70,11 @@ impl Code {
             Code::NoHolder => 4,
         }
     }
+}
+
+/// Whether it is only that nobody has answered.
+pub fn is_unreachable(error: &anyhow::Error) -> bool {
+    matches!(error.chain().find_map(Code::of), Some(Code::Unreachable))
 }
 
 /// Tells the user what went wrong, and gives the exit code.

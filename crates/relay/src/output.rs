@@ -1,11 +1,13 @@
 //! Results go to stdout, as text or as JSON events. Progress goes to stderr.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use clap::builder::BoolishValueParser;
+use console::{Alignment, measure_text_width, pad_str};
 use indicatif::HumanCount;
 use relay_model::ModelInfo;
 use relay_net::{Gap, Peer, peer_name};
@@ -37,10 +39,25 @@ pub enum Event {
         peer: String,
         address: String,
     },
-    /// What `serve --invite` gives to friends.
+    /// What `serve --invite` gives to friends, and `members add` to one member.
     Invitation {
         invitation: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        member: Option<String>,
     },
+    /// A line of `members list`.
+    Member {
+        member: String,
+        invited_ms: Option<u64>,
+        removed_ms: Option<u64>,
+    },
+    /// `members remove` has told so many peers.
+    Removed {
+        member: String,
+        told: usize,
+    },
+    /// `serve` waits to hear who has been removed.
+    CatchingUp,
     /// A swarm on the local network. Private ones name no model.
     Nearby {
         model: Option<String>,
@@ -49,6 +66,8 @@ pub enum Event {
     Missing(Gap),
     /// Every block has a holder.
     Complete,
+    /// Most peers have a feature that this build lacks.
+    Outdated,
     /// That of `chat`'s next answer.
     Seed {
         seed: u64,
@@ -59,6 +78,8 @@ pub enum Event {
     Serving {
         blocks: [u16; 2],
     },
+    /// `serve` holds nothing, until `relay resume` or its `--hours`.
+    Paused,
     /// `serve` cannot be dialed, and is now reached through this peer.
     Circuit {
         host: String,
@@ -245,6 +266,27 @@ pub fn outlive_terminal() {
 pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
     let number = number.try_into().unwrap_or(u64::MAX);
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// Lines of cells in columns, of which the first `texts` are set to the left, and the rest to the right.
+pub fn table<const COLUMNS: usize>(lines: &[[String; COLUMNS]], texts: usize) -> impl Display {
+    let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
+    let widths: Vec<_> = (0..COLUMNS).filter_map(widest).collect();
+    fmt::from_fn(move |f| {
+        for line in lines {
+            for (column, cell) in line.iter().enumerate() {
+                let side = if column < texts { Alignment::Left } else { Alignment::Right };
+                write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    })
+}
+
+/// Its day in UTC, as in 2027-01-31.
+pub fn date(time: SystemTime) -> String {
+    humantime::format_rfc3339(time).to_string()[..10].to_owned()
 }
 
 /// A span as JSON writes it.

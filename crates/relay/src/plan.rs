@@ -1,24 +1,30 @@
 //! `relay plan`: whether a model fits some machines, and about how fast it will be. It reads no weights.
 
-use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
+use std::{fmt, iter};
 
 use bytesize::ByteSize;
+use relay_model::device::Room;
 use relay_model::{Footprint, Model, ModelError, ModelSpec, Outline};
 use relay_protocol::Holding;
 use serde::Serialize;
 
 use crate::device::{DeviceFlag, Work};
 use crate::output::{Output, count, json_line};
-use crate::serve::budget::{Budget, LEAST_POSITIONS, free_bytes, length, memory};
+use crate::serve::Allowance;
+use crate::serve::budget::{Budget, Division, LEAST_POSITIONS, free_bytes, length, memory};
+
+/// A shard has about so many peers.
+const MOST_ALIKE: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A .gguf file or a Hugging Face folder, by path or URL, or a Hugging Face name; only its header is read
     model: ModelSpec,
-    /// What each machine would give to `relay serve --memory`, such as 24GB 16GB 12GB
+    /// What each machine would give to `relay serve --memory`, such as 24GB, or 12GB+64GB with a card; 20x10GB is twenty alike
     #[arg(value_name = "MEMORY", required = true, value_delimiter = ',')]
-    memory: Vec<ByteSize>,
+    memory: Vec<Alike>,
     /// The round trip between two of them, in milliseconds: about 1 in a house, and 30 across a country
     #[arg(long, env = "RELAY_RTT_MS", value_name = "MS", default_value_t = 30)]
     rtt_ms: u16,
@@ -28,6 +34,23 @@ pub struct Args {
     cache_positions: Option<u32>,
     #[command(flatten)]
     device: DeviceFlag,
+}
+
+/// Some machines that would give the same.
+#[derive(Clone, Copy)]
+struct Alike(usize, Allowance);
+
+impl FromStr for Alike {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Alike, String> {
+        let (count, each) = text.split_once(['x', '×']).unwrap_or(("1", text));
+        let count = count.parse().ok().filter(|count| (1..=MOST_ALIKE).contains(count));
+        Ok(Alike(
+            count.ok_or(format!("give a count from 1 to {MOST_ALIKE} before the x, as in 20x10GB"))?,
+            each.parse()?,
+        ))
+    }
 }
 
 #[derive(Serialize)]
@@ -46,10 +69,14 @@ struct Plan {
     speed: Option<Speed>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 struct Machine {
     memory_bytes: u64,
+    card_bytes: Option<u64>,
     span: u16,
+    /// So many blocks of its span lie there whole, and so many without their experts.
+    on_card: u16,
+    split: u16,
     cache_positions: u32,
 }
 
@@ -80,13 +107,27 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         _ => Outline::read(&args.model)?.into_sketch(),
     };
     let (footprint, blocks) = (model.footprint(), model.info().blocks);
-    let machine = |given: ByteSize, positions| {
-        let size =
-            Budget::new(Some(given), footprint.clone(), blocks, model.info().context).size(None, positions);
-        let (holding, cache_positions) = size.unwrap_or((Holding::Any(0), 0));
-        Machine { memory_bytes: given.0, span: length(holding), cache_positions }
+    let on_gpu = model.shape().map(relay_gpu::Plan::new).filter(relay_gpu::Plan::takes_blocks);
+    let machine = |given: Allowance, positions| {
+        let alone = || Budget::new(Some(given), footprint.clone(), blocks, model.info().context);
+        let with_card = on_gpu.as_ref().zip(given.card);
+        let with_card =
+            with_card.map(|(plan, card)| alone().with_gpus(vec![plan.memory(card)], |part| plan.takes(part)));
+        // As `relay serve` does, it goes without a card that is too small.
+        let budget = with_card.filter(|budget| budget.size(None, positions).is_ok()).unwrap_or_else(alone);
+        let (holding, cache_positions) = budget.size(None, positions).unwrap_or((Holding::Any(0), 0));
+        let (span, Division { whole: on_card, split, .. }) =
+            (length(holding), budget.divide(holding, cache_positions));
+        Machine { memory_bytes: given.own, card_bytes: given.card, span, on_card, split, cache_positions }
     };
-    let machines = Vec::from_iter(args.memory.iter().map(|&given| machine(given, args.cache_positions)));
+    let machines_with = |positions| {
+        Vec::from_iter(
+            args.memory
+                .iter()
+                .flat_map(|&Alike(count, each)| iter::repeat_n(machine(each, positions), count)),
+        )
+    };
+    let machines = machines_with(args.cache_positions);
     let wanted = args.cache_positions.unwrap_or(Footprint::useful_positions(model.info().context));
     let fit = Fit::of(machines.iter().map(|machine| machine.span).collect(), blocks);
     let missing_bytes = match fit.unheld {
@@ -94,7 +135,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         unheld => memory(&footprint, blocks, Holding::Any(unheld), wanted),
     };
     let holds_all = |&positions: &u32| {
-        let spans = args.memory.iter().map(|&given| u32::from(machine(given, Some(positions)).span));
+        let spans = machines_with(Some(positions)).into_iter().map(|machine| u32::from(machine.span));
         spans.sum::<u32>() >= blocks.into()
     };
     let smaller =
@@ -103,6 +144,12 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let can_time = fit.fits && 2 * footprint.block < free_bytes();
     if can_time {
         args.device.attach(&model, Work::BlocksAndHead, output)?;
+    }
+    // This machine is timed as the one with the longest span would divide its blocks.
+    let longest =
+        machines.iter().max_by_key(|machine| machine.span).filter(|machine| machine.card_bytes.is_some());
+    if let Some((device, &Machine { span, on_card, split, .. })) = model.device().zip(longest) {
+        device.spread(&[Room { whole: on_card, split }], span - on_card - split);
     }
     let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into())).transpose()?;
     let plan = Plan {
@@ -187,8 +234,18 @@ impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Plan { model, blocks, fit, .. }, size) = (self, |bytes| ByteSize(bytes).display().si());
         writeln!(f, "{model} has {}", count(*blocks, "block"))?;
-        for machine in &self.machines {
-            let (memory, held) = (size(machine.memory_bytes).to_string(), count(machine.span, "block"));
+        for alike in self.machines.chunk_by(PartialEq::eq) {
+            let machine = alike[0];
+            let each = Allowance { card: machine.card_bytes, own: machine.memory_bytes };
+            let memory =
+                if alike.len() > 1 { format!("each of {} × {each}", alike.len()) } else { each.to_string() };
+            let on_card = each.card.map_or(String::new(), |_| match machine {
+                Machine { on_card, split: 0, .. } => format!(", {on_card} on the card"),
+                Machine { on_card, split, .. } => {
+                    format!(", {on_card} on the card and {split} there but for their experts")
+                }
+            });
+            let held = format!("{}{on_card}", count(machine.span, "block"));
             writeln!(
                 f,
                 "  {memory:>9} holds {held}, with {} of KV cache",

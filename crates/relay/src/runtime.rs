@@ -1,13 +1,13 @@
 //! What the commands that use the network run on.
 
-use crate::swarm::keys;
+use crate::swarm::{keys, member_list};
 
 /// A gateway's client is one task, so more threads than a few would only idle.
 const GATEWAY_THREADS: usize = 4;
 
 /// Runs `command` on this thread and all networking on one other, so that a full pipe on stdout never
 /// makes a node miss its deadlines.
-pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     run(command, 1)
 }
 
@@ -16,7 +16,7 @@ pub fn block_on_cores(command: impl Future<Output = anyhow::Result<()>>) -> anyh
     run(command, GATEWAY_THREADS)
 }
 
-fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> anyhow::Result<()> {
+fn run<T>(command: impl Future<Output = anyhow::Result<T>>, threads: usize) -> anyhow::Result<T> {
     // Each connection takes a file, and so does each caller of a gateway.
     crate::system::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -24,6 +24,7 @@ fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> any
         tokio::select! {
             result = command => result,
             refusal = keys::until_replaced() => Err(refusal.into()),
+            removed = member_list::until_removed() => Err(removed.into()),
         }
     });
     // A read of stdin, or a long batch, must not hold up the exit.

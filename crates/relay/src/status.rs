@@ -1,25 +1,26 @@
 //! `relay status`: the peers of a swarm, and the holders and free KV cache of each block.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use console::{Alignment, measure_text_width, pad_str};
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::Model;
 use relay_net::settings::DIAL_TIMEOUT;
-use relay_net::{About, Client, Gap, SwarmKey, circuit_relay, peer_name};
+use relay_net::{About, Client, Gap, Meter, SwarmKey, circuit_relay, peer_name};
 use relay_protocol::{Advert, Circuit, Contact, Cost, Listing, NodeId, PeerState, Span};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::output::{Output, count, ends, json_line, short_name};
+use crate::failure::BadInput;
+use crate::output::{Output, count, ends, json_line, short_name, table};
 use crate::swarm::{Invited, WAYS_IN};
+use crate::users;
 
 #[derive(clap::Args)]
 #[command(mut_arg("join", |join| join.required_unless_present_any(WAYS_IN)))]
@@ -29,6 +30,13 @@ pub struct Args {
     /// List every peer and ask each for its name, which takes minutes among thousands
     #[arg(long)]
     all: bool,
+    /// Show instead what each member has given and used, by day
+    #[arg(long)]
+    users: bool,
+    /// For so many days, of which today is the last
+    #[arg(long, value_name = "N", default_value_t = 7, requires = "users")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(Meter::MOST_DAYS)))]
+    days: u16,
 }
 
 /// Of a larger swarm, the table lists this many peers: those with the most sessions.
@@ -43,17 +51,42 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
+    let advice = "only a swarm that was founded with --members knows its users; give a member's invitation";
+    let members = args
+        .users
+        .then(|| swarm.key.and_then(SwarmKey::members).ok_or(BadInput(advice.into())))
+        .transpose()?;
     let mut memory = swarm.cached_memory();
     let began = Instant::now();
     let options = swarm.node_options(&memory, output).await?;
     let patience =
         if args.all { Duration::MAX } else { (2 * began.elapsed()).clamp(LEAST_PATIENCE, DIAL_TIMEOUT) };
-    let (key, client) = (options.key, Client::start(options.clone())?);
-    let Listing { mut adverts, is_partial } = client.list_swarm().await;
+    let client = Client::start(options.clone())?;
+    let listing = client.list_swarm().await;
+    let is_partial = listing.is_partial;
+    match members {
+        Some(members) => users::show(members, &listing.adverts, args.days, output).await?,
+        None => show(client.model(), listing, (options.key, patience), args.all, output).await?,
+    }
+    if is_partial {
+        output.warn("a part of the swarm did not answer, so it has more peers than these; try again");
+    }
+    memory.pin_client(&swarm, &options, &client).await?;
+    client.close().await;
+    Ok(())
+}
+
+async fn show(
+    model: &Model,
+    Listing { mut adverts, is_partial }: Listing,
+    (key, patience): (Option<SwarmKey>, Duration),
+    all: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     adverts.retain(|advert| !advert.span.is_empty());
     adverts.sort_by_key(|advert| (Reverse(advert.load.sessions), advert.contact.id));
     let most = if output.json { MOST_ASKED } else { MOST_IN_TABLE };
-    let busiest = if args.all { &adverts[..] } else { &adverts[..most.min(adverts.len())] };
+    let busiest = if all { &adverts[..] } else { &adverts[..most.min(adverts.len())] };
     let in_table = busiest.iter().map(|advert| advert.contact.id).collect();
     let mut answers = ask_peers(busiest, key, patience).await;
     // The swarm may take a while to forget a peer, above all after many have restarted together.
@@ -61,19 +94,21 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     adverts.retain(|advert| {
         !answers.get(&advert.contact.id).is_some_and(|it| it.as_ref().is_err_and(is_absent))
     });
-    let mut status = Status { partial: is_partial, ..Status::of(client.model(), adverts) };
+    let mut status = Status { partial: is_partial, ..Status::of(model, adverts) };
     for peer in &mut status.peers {
         peer.about = answers.remove(&peer.contact.id).and_then(Result::ok);
+        let release = peer.about.as_ref().map_or("unknown", |about| &about.release);
+        *status.releases.entry(release.to_owned()).or_default() += 1;
     }
     output.text(format_args!("{}\n{}", status.block_table(), status.peer_table(&in_table)))?;
-    if is_partial {
-        output.warn("a part of the swarm did not answer, so it has more peers than these; try again");
+    let releases =
+        status.releases.iter().map(|(release, &peers)| format!("{release} on {}", count(peers, "peer")));
+    if !status.releases.is_empty() {
+        output.text(format_args!("releases: {}\n", Vec::from_iter(releases).join(", ")))?;
     }
     if output.json {
         json_line(&status)?;
     }
-    memory.pin_client(&swarm, &options, &client).await?;
-    client.close().await;
     Ok(())
 }
 
@@ -103,6 +138,8 @@ pub struct Status {
     partial: bool,
     blocks: Vec<Block>,
     peers: Vec<Peer>,
+    /// How many of `peers` run each.
+    releases: BTreeMap<String, usize>,
 }
 
 #[derive(Serialize)]
@@ -160,6 +197,7 @@ impl Status {
             partial: false,
             blocks: blocks.collect(),
             peers: peers.collect(),
+            releases: BTreeMap::new(),
         }
     }
 
@@ -196,15 +234,7 @@ impl Status {
             .map(String::from);
         let lines: Vec<_> = [heading].into_iter().chain(shown.into_iter().map(Peer::cells)).collect();
         fmt::from_fn(move |f| {
-            let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
-            let widths: Vec<_> = (0..lines[0].len()).filter_map(widest).collect();
-            for line in &lines {
-                for (column, cell) in line.iter().enumerate() {
-                    let side = if column < 5 { Alignment::Left } else { Alignment::Right };
-                    write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
-                }
-                writeln!(f)?;
-            }
+            write!(f, "{}", table(&lines, 5))?;
             if !others.is_empty() {
                 writeln!(f, "  and {}: `--all` lists every one", count(others.len(), "less busy peer"))?;
             }

@@ -1,5 +1,6 @@
 //! What differs between operating systems: stop signals, priority, open files and process groups.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, io, thread};
@@ -42,6 +43,22 @@ impl StopSignals {
 pub fn own_program() -> io::Result<PathBuf> {
     let lasting = PathBuf::from("/proc/self/exe");
     if cfg!(target_os = "linux") && lasting.exists() { Ok(lasting) } else { env::current_exe() }
+}
+
+/// Replaces this process by the same command, with one more variable. Windows can only start another, so this one must then exit.
+pub fn start_again((name, value): (&str, OsString)) -> io::Result<()> {
+    // Under its own name it is still found in the process list.
+    let program = env::current_exe().ok().filter(|path| path.exists()).map_or_else(own_program, Ok)?;
+    let (mut command, mut arguments) = (std::process::Command::new(program), env::args_os());
+    let _called = arguments.next().unwrap_or_default();
+    command.args(arguments).env(name, value);
+    #[cfg(unix)]
+    {
+        use std::os::unix::process::CommandExt;
+        Err(command.arg0(_called).exec())
+    }
+    #[cfg(windows)]
+    command.spawn().map(drop)
 }
 
 #[cfg(unix)]

@@ -146,7 +146,9 @@ impl Transcript {
             SessionEvent::Witness(chain) => {
                 self.learn_names(&chain).await;
                 self.output.event(&Event::Witness { chain: named(&chain) })?;
-                self.note(format_args!("witness: {}", spelt(&chain, self.watch.names())))?;
+                let peers =
+                    if chain.is_empty() { "none yet".into() } else { spelt(&chain, self.watch.names()) };
+                self.note(format_args!("witness: {peers}"))?;
             }
             SessionEvent::Unverified(spans) => self.on_unverified(&spans)?,
             SessionEvent::Liar(peer) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use relay_net::{About, Client, Gap, Identity, NetError, NodeOptions, SwarmKey};
-use relay_protocol::NodeId;
+use relay_protocol::{Features, NodeId};
 use tokio::time::{sleep, timeout};
 
 use crate::output::{Event, Output, short_name};
@@ -65,14 +65,20 @@ impl Watch {
         Gap::of(self.client.model(), &self.client.survey().await)
     }
 
-    /// Says what is missing whenever that changes. It ends only if the output is closed.
+    /// Says what is missing whenever that changes, and once if this build has fallen behind. It ends only if the output is closed.
     pub async fn tell_gaps(&self, output: Output) -> io::Result<()> {
         let (model, mut told, mut peers) = (self.client.model(), None, 0);
+        let mut is_outdated = false;
         loop {
             sleep(LEAST_REST + REST_A_PEER * peers).await;
             let adverts = self.client.survey().await;
             let gap = Gap::of(model, &adverts);
             peers = adverts.len() as u32;
+            let later = adverts.iter().filter(|advert| !Features::ALL.covers(advert.features)).count();
+            if 2 * later > adverts.len() && !std::mem::replace(&mut is_outdated, true) {
+                output.warn("most peers run a later release; this one goes on, but without its new features, so upgrade it");
+                output.event(&Event::Outdated)?;
+            }
             match gap {
                 _ if told.replace(gap) == Some(gap) => {}
                 Some(gap) => tell(gap, output)?,

@@ -4,6 +4,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
@@ -77,6 +78,24 @@ fn promises_hold_while_one_host_is_paused_and_another_loses_its_power() {
     assert!(!kept && said.contains("each of the 4 parts is needed"), "{said}");
 }
 
+#[test]
+fn hosts_merge_only_if_all_or_none_ran_the_hashed_model() {
+    let run = Run::new(&["'peers', 'clients'", "'peers'"]);
+    let mut hosts = [0, 1].map(|part| run.start_with(part, " --hashed --set measure_s=3"));
+    assert!(hosts.iter_mut().all(|host| host.0.wait().unwrap().success()));
+
+    let (_, said) = run.merge(0..2);
+    let history = History::read(&run.dir.path().join("merged/history.jsonl")).expect(&said);
+    assert_eq!(history.run.model, "hashed:8");
+    assert!(history.sessions.iter().any(|session| !session.tokens.is_empty()), "{said}");
+    assert!(!said.contains("promise 1 "), "{said}");
+
+    let record = run.dir.path().join("1/part.jsonl");
+    fs::write(&record, fs::read_to_string(&record).unwrap().replace("hashed:8", "seeded:8")).unwrap();
+    let (kept, said) = run.merge(0..2);
+    assert!(!kept && said.contains("the hosts ran different models"), "{said}");
+}
+
 struct Run {
     dir: TempDir,
     start_at: Duration,
@@ -86,10 +105,11 @@ impl Run {
     fn new(hosts: &[&str]) -> Run {
         let dir = TempDir::new().unwrap();
         // No other run on this machine has these addresses.
+        static NEXT: AtomicU8 = AtomicU8::new(200);
         let [.., high, low] = std::process::id().to_be_bytes();
         let mut file = String::from("port = 19000\nreal_links = true\n");
-        for (part, runs) in hosts.iter().enumerate() {
-            let address = format!("127.{}.{high}.{low}", 200 + part);
+        for runs in hosts {
+            let address = format!("127.{}.{high}.{low}", NEXT.fetch_add(1, Ordering::Relaxed));
             file += &format!("[[hosts]]\naddress = '{address}'\nregion = 'east'\nruns = [{runs}]\n");
         }
         fs::write(dir.path().join("hosts.toml"), file).unwrap();
@@ -98,9 +118,13 @@ impl Run {
     }
 
     fn start(&self, part: usize) -> Host {
+        self.start_with(part, "")
+    }
+
+    fn start_with(&self, part: usize, flags: &str) -> Host {
         let at = self.start_at.as_secs();
         let line = format!("run scenario.toml --hosts hosts.toml --settle-s {SETTLE_S} --start-at {at}");
-        Host(lab(self.dir.path(), &format!("{line} --part {part} --out {part}")).spawn().unwrap())
+        Host(lab(self.dir.path(), &format!("{line} --part {part} --out {part}{flags}")).spawn().unwrap())
     }
 
     fn wait_until(&self, at_s: u64) {

@@ -1,4 +1,5 @@
 //! Each API names efforts of thought in its own way, and so does each template. Some templates refuse a name that they do not know.
+//! Many have only a switch, and some of those, such as DeepSeek's and Gemma 4's, think only if it is turned on.
 
 use super::message::CallShape;
 use super::{Chat, ChatMessage, ChatTemplate, template_variables};
@@ -7,10 +8,12 @@ use std::cmp::Reverse;
 
 const VARIABLE: &str = "reasoning_effort";
 const EFFORTS: [&str; 7] = ["none", "minimal", "low", "medium", "high", "xhigh", "max"];
+/// The second is DeepSeek's name.
+const SWITCHES: [&str; 2] = ["enable_thinking", "thinking"];
 
 /// The chat's variables for `template`, with the nearest effort that this takes. Of two that are as near, that is the greater.
 pub fn fitted_variables(chat: &Chat, template: &ChatTemplate) -> Map<String, Value> {
-    let given = &chat.chat_template_kwargs;
+    let given = &with_switches(chat.chat_template_kwargs.clone());
     let wanted = given.get(VARIABLE).and_then(|wanted| EFFORTS.iter().position(|effort| wanted == effort));
     let Some(wanted) = wanted.filter(|_| template.source.contains(VARIABLE)) else { return given.clone() };
     let mut ranks = Vec::from_iter(0..EFFORTS.len());
@@ -27,4 +30,14 @@ pub fn fitted_variables(chat: &Chat, template: &ChatTemplate) -> Map<String, Val
         template.render(variables, shape, chat.created).is_ok()
     };
     ranks.into_iter().map(with_effort).find(is_taken).unwrap_or_else(|| given.clone())
+}
+
+/// The effort `none` turns thoughts off and any other turns them on, unless the caller has set a switch.
+fn with_switches(mut variables: Map<String, Value>) -> Map<String, Value> {
+    let is_set = SWITCHES.iter().any(|&name| variables.contains_key(name));
+    if let Some(effort) = variables.get(VARIABLE).and_then(Value::as_str).filter(|_| !is_set) {
+        let is_wanted = effort != "none";
+        variables.extend(SWITCHES.map(|name| (name.into(), is_wanted.into())));
+    }
+    variables
 }

@@ -188,7 +188,11 @@ impl Renderer<'_> {
                 _ => messages = calls.spell_out(messages),
             }
             if layout.describes_tools && !tools.is_empty() {
-                calls.describe(std::mem::take(&mut tools), layout.spells_out, &mut messages);
+                calls.describe(tools, layout.spells_out, &mut messages);
+                // A template that lists no tools may still ask for them. DeepSeek V4's then keeps all thoughts.
+                if layout.spells_out || !matches!(calls.support, Support::History(_)) {
+                    tools = &[];
+                }
             }
         }
         if layout.system != System::AsGiven {

@@ -119,10 +119,6 @@ impl ThoughtFormat {
                 let is_wanted = variables.get("enable_thinking").and_then(Value::as_bool);
                 ("thinking_mode", is_wanted.map(|it| if it { "enabled" } else { "disabled" }.into()))
             }
-            // Gemma 4 knows no efforts, and thinks only if it is told to.
-            ThoughtFormat::Tags(ThoughtTags::Channel) => {
-                ("enable_thinking", variables.get("reasoning_effort").map(|effort| (effort != "none").into()))
-            }
             ThoughtFormat::Atem => {
                 atem::keep_turns_open(&mut variables["messages"]);
                 ("reasoning_strength", variables.get("reasoning_effort").cloned())

@@ -7,6 +7,7 @@ import { $, bytes, compact, holds, html, keep, load, nameOf, number, set, shortN
 import { recover } from "./history.js";
 import { drawMap, holes } from "./map.js";
 import { session } from "./session.js";
+import "./users.js";
 
 const POLL_MS = 500;
 /** How long a peer that has gone stays on the map. */
@@ -70,6 +71,7 @@ function draw() {
   drawMap(model.blocks, withAbsent(peers), holders, { ...session, label: name });
   drawPeers(peers, has_buttons);
   drawInvitation(picture.join);
+  $("#members").hidden = !picture.has_members;
 }
 
 function drawInvitation({ address, is_local, needs_key }) {

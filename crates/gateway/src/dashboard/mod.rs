@@ -25,7 +25,7 @@ use crate::options::Button;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
@@ -38,6 +38,7 @@ const FILES: [(&str, &str, &str); 15] = [
     ("/history.js", "text/javascript", include_str!("history.js")),
     ("/turn.js", "text/javascript", include_str!("turn.js")),
     ("/typed.js", "text/javascript", include_str!("typed.js")),
+    ("/users.js", "text/javascript", include_str!("users.js")),
     ("/draw.js", "text/javascript", include_str!("draw.js")),
     ("/map.js", "text/javascript", include_str!("map.js")),
     ("/session.js", "text/javascript", include_str!("session.js")),
@@ -54,6 +55,10 @@ pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/swarm", get(picture))
         .route("/swarm/find={text}", get(picture))
+        .route(
+            "/swarm/users",
+            get(async |State::<Arc<App>>(app)| Json(app.directory.credit(&app.client).await)),
+        )
         .route("/markdown", post(markdown::render))
         .route("/swarm/peers", post(|State(app)| press(app, Button::Start)))
         .route("/swarm/peers/{name}", delete(|State(app), Path(name)| press(app, Button::Kill(name))))
@@ -88,6 +93,7 @@ async fn picture(State(app): State<Arc<App>>, sought: Option<Path<String>>) -> J
         "missing": missing.map(|gap| gap.to_string()),
         "must_verify": app.options.verify == Some(true),
         "has_buttons": app.options.buttons.is_some(),
+        "has_members": app.directory.has_members(),
         "join": app.invitation,
         "peers": peers.iter().map(describe).collect::<Value>(),
         "unlisted": unlisted,

@@ -28,7 +28,7 @@ pub struct Order {
     pub echo: bool,
     /// For an echo, each of the prompts that came as a text.
     pub texts: Vec<Option<String>>,
-    /// Whether a second chain is to confirm each token, if the caller has said.
+    /// Whether witnesses are to confirm each token, if the caller has said.
     pub verify: Option<bool>,
 }
 

@@ -95,7 +95,7 @@ impl Caller {
         self.app.client.clone().verifying(verify.or(self.app.options.verify))
     }
 
-    /// Whether such a request's sessions have a second chain.
+    /// Whether such a request's sessions have witnesses.
     pub fn verifies(&self, verify: Option<bool>) -> bool {
         self.client(verify).verifies()
     }
@@ -119,8 +119,11 @@ impl Caller {
             },
             surveyor.capacity(self.is_spare),
         );
-        let request =
-            Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
+        let request = Request {
+            cache_scope: self.cache_scope,
+            is_spare: self.is_spare,
+            ..request.waiting_up_to(options.stall_timeout)
+        };
         Ok(Session {
             started: None,
             unanswered: Some((request, grammar)),

@@ -39,22 +39,25 @@ fn deepseek_s_heads_give_the_known_answers_in_every_tiling() {
     };
     let mut shape = shape(512, latent(128, config), experts(256, 8, 8, 4), &[Q4_K]);
     shape.blocks[0].extend([("attn_k_b.weight".into(), Q5_0), ("ffn_gate_inp.weight".into(), F32)]);
-    Backend::start(gpu(), Plan::new(shape)).unwrap();
+    for shape in either_way(&shape) {
+        Backend::start(gpu(), Plan::new(shape)).unwrap();
+    }
 }
 
 #[test]
 pub fn latent_attention_is_exact_however_its_matrices_are_stored() {
     let apart =
         LatentConfig { query_rank: Some(96), latent_width: 64, rotary_width: 16, joined: false, ..SMALL };
-    Pair::new(&shape(64, latent(3, SMALL), FeedForwardConfig::Dense(32), &[Q8_0, Q4_0])).converse();
-    Pair::new(&shape(32, latent(5, apart), experts(8, 3, 4, 2), &[BF16, Q8_0, F32])).converse();
+    converse(&shape(64, latent(3, SMALL), FeedForwardConfig::Dense(32), &[Q8_0, Q4_0]));
+    converse(&shape(32, latent(5, apart), experts(8, 3, 4, 2), &[BF16, Q8_0, F32]));
 }
 
 #[test]
 fn a_page_of_latents_is_no_larger_than_the_cpu_s() {
-    let config = latent(16, SMALL);
-    let page_bytes = Geometry::of(&config).unwrap().page_bytes();
-    assert_eq!(page_bytes as u64, config.cache_cost(32, Precision::Half).bytes(64, 64));
+    let config = latent(16, LatentConfig { latent_width: 512, rotary_width: 64, ..SMALL });
+    let on_gpu = |format| Geometry::of(&config, format).unwrap().page_bytes() as u64 / 64;
+    let on_both = |format| [on_gpu(format), config.cache_cost(32, format).bytes(1, 1)];
+    assert_eq!([HALVES, KvFormat::Integers].map(on_both), [[1152, 1152], [872, 1160]]);
 }
 
 #[test]
@@ -63,7 +66,7 @@ fn partial_rope_is_exact_after_either_kind_of_norm() {
         let attention = with(attention(6, 2, 32), |it| (it.biased, it.norms) = (true, norms));
         let mut shape = shape(32, attention, experts(5, 2, 1, 1), &[Q8_0]);
         shape.config.rope = Rope { unturned: 20, ..Rope::plain(1e4, 12, pairing) };
-        Pair::new(&shape).converse();
+        converse(&shape);
     }
 }
 

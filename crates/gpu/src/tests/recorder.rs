@@ -54,6 +54,12 @@ impl Driver for Recorder {
     fn free(&self, address: u64) {
         self.gpu.0.free(address)
     }
+    fn pin(&self, start: usize, bytes: usize) -> bool {
+        std::env::var("PIN").as_deref() != Ok("0") && self.gpu.0.pin(start, bytes)
+    }
+    fn unpin(&self, start: usize) {
+        self.gpu.0.unpin(start)
+    }
     fn write(&self, to: u64, bytes: &[u8]) -> crate::Result<()> {
         self.gpu.0.write(to, bytes)
     }
@@ -63,6 +69,19 @@ impl Driver for Recorder {
     fn copy(&self, to: u64, from: u64, bytes: usize) -> crate::Result<()> {
         self.gpu.0.copy(to, from, bytes)
     }
+}
+
+/// Microseconds for each launch, as the host sees some turns of it. Any driver will do.
+pub fn repeat(launches: &[Launch], gpu: &Gpu) -> Vec<f32> {
+    const TURNS: usize = 8;
+    let word = gpu.zeros(4).unwrap();
+    let time = |launches: &[&Launch]| {
+        let began = std::time::Instant::now();
+        launches.iter().for_each(|(kernel, grid, argument)| gpu.0.launch(*kernel, *grid, argument).unwrap());
+        gpu.read(word.address, &mut [0u32]).unwrap();
+        began.elapsed().as_secs_f32() * 1e6
+    };
+    launches.iter().map(|it| (time(&[it; TURNS + 1]) - time(&[it])) / TURNS as f32).collect()
 }
 
 /// Microseconds on the GPU: for all launches if the host is never late, for all as one graph, and for each. An event costs about 2.

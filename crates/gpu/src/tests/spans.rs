@@ -1,7 +1,8 @@
 //! Whole spans of a checkpoint, as a peer passes them.
 
 use super::{gpu, tiny};
-use crate::{Backend, Plan};
+use crate::{Backend, Plan, Rig};
+use relay_model::device::{Device, Room};
 use relay_model::{Blocks, Cache, Model, SpanLane, question};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,15 +11,14 @@ const WIDTH: usize = 256;
 
 /// Tells one story to the blocks of a CPU and to those of a GPU, which leaves block 2 to the CPU. Both must give the same bits.
 fn on_both(story: impl Fn(&Blocks) -> Vec<Vec<f32>>) -> Vec<Vec<f32>> {
-    let (dir, mut gguf) = (tempfile::tempdir().unwrap(), tiny::Gguf::tiny(4));
-    for block in [0, 1, 3] {
-        gguf.add(&format!("blk.{block}.attn_output"), tiny::Q4_K, &[256, 256]);
-    }
+    let (dir, gguf) = (tempfile::tempdir().unwrap(), tiny::Gguf::tiny(4));
     let spec = gguf.write(dir.path(), "model.gguf").to_str().unwrap().parse().unwrap();
     let [known, results] = [false, true].map(|has_gpu| {
         let model = Arc::new(Model::open(&spec).unwrap());
         if has_gpu {
-            model.use_device(Box::new(Backend::start(gpu(), Plan::new(model.shape().unwrap())).unwrap()));
+            let rig = Rig::new(vec![Backend::start(gpu(), Plan::new(model.shape().unwrap())).unwrap()]);
+            rig.spread(&[Room { whole: 2, split: 0 }], 1);
+            model.use_device(Box::new(rig));
             assert_eq!([0, 1, 2, 3].map(|block| model.device_of(block).is_some()), [true, true, false, true]);
         }
         let mut blocks = Blocks::new(model);

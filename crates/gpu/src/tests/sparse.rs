@@ -12,24 +12,27 @@ fn sparse(heads: usize, chosen: usize, pairing: Pairing, formats: &[Format]) -> 
 
 #[test]
 pub fn rows_that_choose_are_exact_beside_rows_that_see_all() {
-    Pair::new(&sparse(3, 5, Pairing::Halves, &[Q8_0])).converse();
+    converse(&sparse(3, 5, Pairing::Halves, &[Q8_0]));
 }
 
 #[test]
 fn a_choice_of_more_than_a_page_is_exact_among_more_positions_than_threads() {
     let shape = sparse(1, 70, Pairing::Neighbours, &[Q8_0, F32]);
-    let pair = Pair::new(&shape);
-    let page_bytes = shape.config.layers[0].attention.cache_cost(32, Precision::Half).bytes(64, 64) as usize;
-    assert_eq!(Geometry::of(&shape.config.layers[0].attention).unwrap().page_bytes(), page_bytes);
-    let [mut short, mut long] = [(); 2].map(|()| pair.session());
-    for rows in [[2, 70], [1, 1], [3, 200]] {
-        pair.pass(&mut [&mut short, &mut long], &rows);
+    let page_bytes = shape.config.layers[0].attention.cache_cost(32, HALVES).bytes(64, 64) as usize;
+    assert_eq!(Geometry::of(&shape.config.layers[0].attention, HALVES).unwrap().page_bytes(), page_bytes);
+    for pair in either_way(&shape).iter().map(Pair::new) {
+        let [mut short, mut long] = [(); 2].map(|()| pair.session());
+        for rows in [[2, 70], [1, 1], [3, 200]] {
+            pair.pass(&mut [&mut short, &mut long], &rows);
+        }
     }
 }
 
 #[test]
 fn an_indexer_gives_the_known_answers_in_every_tiling() {
-    Backend::start(gpu(), Plan::new(sparse(8, 2048, Pairing::Halves, &[Q8_0]))).unwrap();
+    for shape in either_way(&sparse(8, 2048, Pairing::Halves, &[Q8_0])) {
+        Backend::start(gpu(), Plan::new(shape)).unwrap();
+    }
 }
 
 #[test]

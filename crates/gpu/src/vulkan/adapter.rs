@@ -83,6 +83,13 @@ impl Adapter {
         {
             return Err(too_old("groups of 1,024 threads that share 32 KB"));
         }
+        let mut subgroups = vk::PhysicalDeviceSubgroupProperties::default();
+        let mut properties = vk::PhysicalDeviceProperties2::default().push_next(&mut subgroups);
+        // SAFETY: its version has this struct.
+        unsafe { self.instance.get_physical_device_properties2(self.physical, &mut properties) };
+        if !subgroups.supported_operations.contains(vk::SubgroupFeatureFlags::SHUFFLE) {
+            return Err(too_old("shuffles within a subgroup"));
+        }
         // SAFETY: it is this instance's.
         let families = unsafe { self.instance.get_physical_device_queue_family_properties(self.physical) };
         let computes =

@@ -22,7 +22,7 @@ const IQ1_ZERO: i16 = 9;
 
 /// Each entry as one word, so that it takes one look-up. The low halves of an IQ1 or IQ2 entry's bytes name the levels of its first
 /// four magnitudes, and the high halves those of the rest. The length spares a check of each index.
-static ENTRIES: [u32; 8192] = {
+pub static ENTRIES: [u32; 8192] = {
     let (mut entries, mut at) = ([0; 8192], 0);
     while at < CODEBOOKS.len() {
         let magnitude = CODEBOOKS[at] as u32;

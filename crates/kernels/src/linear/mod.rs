@@ -14,7 +14,9 @@ mod stored;
 mod tile;
 
 pub use arena::Arena;
+pub use codebook::ENTRIES as CODEBOOK_ENTRIES;
 pub use format::Format;
+pub(crate) use quantised::products;
 
 use crate::line::LANES;
 use crate::threads::share_out;
@@ -58,6 +60,17 @@ pub struct Rows<'a> {
     pub rows: Vec<&'a [u8]>,
 }
 
+/// One tensor as it lies in memory, which is the same for every instruction set. A GPU can multiply by a copy of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Packed<'a> {
+    /// Of the stored rows.
+    pub format: Format,
+    /// How many of those there were.
+    pub outputs: usize,
+    /// For each 32 outputs, their words side by side.
+    pub bytes: &'a [u8],
+}
+
 #[derive(Debug)]
 struct Tensor {
     format: Format,
@@ -85,6 +98,14 @@ impl From<Matrix> for Linear {
 }
 
 impl Format {
+    /// How many weights a [run](Kernels::linear) has, and whether those have offsets. `None` for floats.
+    pub fn run(self) -> Option<(usize, bool)> {
+        match Layout::of(self) {
+            Some(it) => Some((if it.is_nested() { SUPERBLOCK } else { GROUP / it.sides() }, it.has_offsets)),
+            None => self.has_codebook().then_some((SUPERBLOCK, false)),
+        }
+    }
+
     /// The bytes that so many weights take in a [`Linear`].
     pub fn packed_bytes(self, weights: usize) -> usize {
         match Layout::of(self) {
@@ -134,6 +155,16 @@ impl Linear {
             Weights::Small(matrix) => matrix.outputs(),
             Weights::Tensors { tensors, .. } => tensors.iter().map(|tensor| tensor.outputs).sum(),
         }
+    }
+
+    /// The tensors that it was packed from.
+    pub fn packed(&self) -> impl Iterator<Item = Packed<'_>> {
+        let tensors = if let Weights::Tensors { tensors, .. } = &self.0 { &tensors[..] } else { &[] };
+        tensors.iter().map(|&Tensor { format, outputs, ref words, .. }| Packed {
+            format,
+            outputs,
+            bytes: bytemuck::cast_slice(words.get()),
+        })
     }
 
     /// Lists the weights, if they are so few that the layer cannot fetch ahead within them.

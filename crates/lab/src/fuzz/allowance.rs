@@ -3,6 +3,10 @@
 //! A scenario's author works out `resume_s` and `first_token_s` by hand, from the longest prompt and the slowest
 //! hop. This does the same sum for each long wait of a random world, from the peers that served and the sessions that
 //! were open at that time.
+//!
+//! A wait may take twice what a cold start costs. Slow spells add to that only while some block has no healthy holder. A spell
+//! lasts to the end of a batch that begins in it, which may hold up to 2 s of the prefills and replays that are then under way
+//! on that peer. A first token gets that time again for each peer that its chain loses, and for each liar that it meets.
 
 use std::ops::Range;
 

@@ -66,8 +66,8 @@ impl Tap for SingleLies {
 }
 
 /// A peer that was in both of a session's chains at once, and so could have vouched for itself. A machine that
-/// restarts may come back as another peer, under the same name. If the session `is_witnessed`, only the same blocks count.
-pub(super) fn shared_peer(history: &History, session: &Session, is_witnessed: bool) -> Option<String> {
+/// restarts may come back as another peer, under the same name. Only the same blocks count.
+pub(super) fn shared_peer(history: &History, session: &Session) -> Option<String> {
     let is_reborn = |hop: &&Hop| {
         history.peers.iter().any(|line| line.peer == hop.peer && line.cause == Some(Cause::Restart))
     };
@@ -75,7 +75,7 @@ pub(super) fn shared_peer(history: &History, session: &Session, is_witnessed: bo
     let mut pairs = session.routes.iter().zip(&session.witnesses);
     let hop = pairs.find_map(|(route, witness)| {
         route.chain.iter().find(|hop| {
-            let is_beside = |other: &Hop| !is_witnessed || hop.start < other.end && other.start < hop.end;
+            let is_beside = |other: &Hop| hop.start < other.end && other.start < hop.end;
             witness.chain.iter().any(|other| other.peer == hop.peer && is_checked(other) && is_beside(other))
                 && is_checked(hop)
                 && !is_reborn(hop)

@@ -143,6 +143,9 @@ fn sum(usage: &[Usage]) -> Result<Run, HostsError> {
     let last = last.ok_or(HostsError("no host ran clients".into()))?;
     let agree = runs().all(|run| (run.seed, &run.strategy) == (last.seed, &last.strategy));
     require(agree, || "the hosts ran different seeds or strategies".into())?;
+    require(runs().all(|run| run.model == last.model), || {
+        "the hosts ran different models; give --hashed to all of them or to none".into()
+    })?;
     Ok(Run {
         late_p99_ms: runs().map(|run| run.late_p99_ms).fold(0.0, f64::max),
         cpu_s: runs().map(|run| run.cpu_s).sum(),

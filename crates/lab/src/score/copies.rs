@@ -1,4 +1,8 @@
 //! How well a swarm was prepared for a loss, whether or not one came.
+//!
+//! Every 2 s of the scored window, a simulation counts the hops of all sessions that have had a token. `copied_share` of them
+//! had standbys on other running peers, for all their blocks, that lacked at most 32 rows. `filling_share` had standbys that
+//! lacked more.
 
 use std::ops::Range;
 

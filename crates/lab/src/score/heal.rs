@@ -1,4 +1,8 @@
 //! How soon sessions resume once a cut has ended.
+//!
+//! It concerns each session, scored or not, that has had a token, has waited 1 s or more when a cut ends, and is not in a
+//! region that is still cut off. Its *heal* is its longest wait that lies in or begins in the next 10 s, counted from the cut's
+//! end at the earliest.
 
 use crate::history::{History, Ms, Session};
 

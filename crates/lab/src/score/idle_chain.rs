@@ -1,4 +1,8 @@
 //! The yardstick for pace.
+//!
+//! It is computed from the scenario alone, as `blocks * c + (blocks / s + 1) * (r / 2 + w)`. Here `s` is the mean span, and `c`
+//! the mean of `step_ms + position_ms` over all held blocks. `r` is the round trip inside a region, and `w` the time to send
+//! `position_bytes` up a peer's link, both as means over the peers.
 
 use crate::scenario::{PeerClass, Scenario};
 

@@ -1,4 +1,9 @@
 //! How near a run came to breaking promise 3, and how much it leaned on `capacity`.
+//!
+//! An excused wait is *unfounded* if nothing was ever short during it, by the simulator's own accounts, which are sampled each
+//! second. A node is *busy* if its compute, or its link in either direction, was 80% used over the last 5 s. Something is
+//! *short* if the client is busy, or a peer of a route that was in force during the wait. So it is if every reachable holder of
+//! some block is busy or lacks the cache for the session's positions. Cache that is kept for ended sessions counts as free.
 
 use serde::Serialize;
 

@@ -229,20 +229,14 @@ impl Trails {
     }
 
     /// A session's user is given the token that follows `position`. If it is the first that has not come through the chains that
-    /// are shown, this returns one that it did come through, which is empty if there is none. A session that `has_receipts` has witnesses
-    /// in place of a second chain.
-    pub fn deliver(
-        &mut self,
-        session: Session,
-        position: u32,
-        has_receipts: bool,
-    ) -> Option<Vec<(Node, Span)>> {
+    /// are shown, this returns one that it did come through, which is empty if there is none.
+    pub fn deliver(&mut self, session: Session, position: u32) -> Option<Vec<(Node, Span)>> {
         let trail = self.sessions.entry(session).or_default();
         let row = Row { all: &self.replicas, own: &trail.replicas, position };
         let [route, witness] = &trail.shown;
-        let is_witnessed = !witness.is_empty() || has_receipts && !trail.unverified.is_empty();
+        let is_witnessed = !witness.is_empty() || !trail.unverified.is_empty();
         let mut shown = std::iter::once(route).chain(is_witnessed.then_some(witness));
-        let is_true = |chain: &Vec<_>| match has_receipts && std::ptr::eq(chain, witness) {
+        let is_true = |chain: &Vec<_>| match std::ptr::eq(chain, witness) {
             true => row.is_witnessed(route, witness, &trail.unverified),
             false => row.onwards().any(|it| it.has_passed(chain)),
         };

@@ -27,6 +27,12 @@ fn a_long_session_whose_repair_passes_one_peer_twice_goes_on() {
 }
 
 #[test]
+fn a_verified_session_that_needs_a_peer_several_times_goes_on_or_is_told_that_it_is_too_long() {
+    let options = Options { liars: true, where_possible: true, drafts: true, ..options() };
+    [1074, 1285, 20397, 20462, 20571].into_iter().for_each(|seed| are_outlived(seed..seed + 1, &options));
+}
+
+#[test]
 fn an_early_end_and_an_endless_replay_are_caught() {
     let trial = fuzz::trial(14, &options()).unwrap();
     let has = |symptom, words: &str, spoil: fn(&mut Session)| {

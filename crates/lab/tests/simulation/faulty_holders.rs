@@ -39,7 +39,11 @@ fn under_way((_, pins, true_answers): Swarm, asks: &[Verify]) -> (Story, Node) {
 }
 
 fn asking(strategy: Strategy, pins: &[[u16; 2]], asks: &[Verify]) -> Story {
-    let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", 30 * nth);
+    asking_every(30, strategy, pins, asks)
+}
+
+fn asking_every(seconds: usize, strategy: Strategy, pins: &[[u16; 2]], asks: &[Verify]) -> Story {
+    let ask = |nth| format!("{{ at_s = {}, do = 'surge', sessions = 1, for_s = 0 }}", seconds * nth);
     let events = format!("events=[{}]", Vec::from_iter((0..asks.len()).map(ask)).join(","));
     let caches = Vec::from_iter((0..pins.len()).map(|nth| format!("peers.{nth}.cache_positions=65536")));
     let mut settings = vec!["expect={ verified = true }", "load.output_tokens=[2000, 2000]", &events];
@@ -89,14 +93,20 @@ fn an_answer_that_a_newcomer_contradicts_does_not_go_back_to_its_first_holder() 
 
 #[test]
 fn an_answer_takes_no_more_tokens_from_a_holder_that_another_request_has_caught() {
-    for swarm @ (verify, ..) in swarms(&[false, true]) {
-        let (mut story, faulty) = spoilt(swarm, &[verify, Verify::WherePossible], 1000.0);
+    for (verify, pins, true_answers) in swarms(&[false, true]) {
+        let strategy = Strategy { true_answers, ..Strategy::default() };
+        let mut story = asking_every(15, strategy, pins, &[verify, Verify::WherePossible]).started();
+        story.run_until_delivered(20);
+        let faulty = story.server_of(BACK[0]);
         join(&mut story, 2, faulty);
+        // A verified answer tests its sole holders itself, at 10 s and at 20 s.
+        story.simulation.run_for(11.0 - last_token_ms(story.session()) as f64 / 1000.0);
+        story.simulation.strike(faulty, Fault::Lie { for_s: 1000.0 });
         story.simulation.run_for(50.0);
         let [first, second] = &story.judge().0.sessions[..] else { panic!() };
         is_soon_distrusted(first);
         let caught_ms = second.liars.first().expect("the second request has caught it").1;
-        assert!(last_token_ms(first) <= caught_ms + 100);
+        assert!((15_000..=caught_ms + 100).contains(&last_token_ms(first)) && caught_ms < 20_000);
     }
 }
 
@@ -121,7 +131,6 @@ fn a_convicted_holder_serves_no_later_request_until_it_passes_the_test() {
 fn a_sole_holder_whose_answers_to_the_test_change_is_convicted() {
     let swarm = swarms(&[true]).last().unwrap();
     let (mut story, first) = under_way(swarm, &[swarm.0; 2]);
-    // One chain is then ahead when the fault begins, so the two differ.
     story.strike_server_of(0, Fault::Slow { factor: 50.0, for_s: 3.0 });
     story.simulation.run_for(1.0);
     story.simulation.strike(first, Fault::Lie { for_s: 1000.0 });
@@ -177,9 +186,8 @@ fn no_answer_that_has_been_contradicted_waits_for_good() {
 }
 
 /// The only holder of [`BACK`] lies, from before the first request if it `is_faulty_at_once`. It dies as soon as an honest one has joined.
-fn serves_the_next_request_after_a_faulty_holder_s_death(witnesses: bool, is_faulty_at_once: bool) {
-    let strategy = Strategy { witnesses, ..Strategy::default() };
-    let mut story = asking(strategy, &[[0, 4], BACK], &[Verify::WherePossible; 3]).started();
+fn serves_the_next_request_after_a_faulty_holder_s_death(is_faulty_at_once: bool) {
+    let mut story = asking(Strategy::default(), &[[0, 4], BACK], &[Verify::WherePossible; 3]).started();
     let faulty = story.simulation.director().holders_of(BACK[0]).next().unwrap();
     if !is_faulty_at_once {
         story.run_until_delivered(20);
@@ -199,18 +207,19 @@ fn serves_the_next_request_after_a_faulty_holder_s_death(witnesses: bool, is_fau
 #[test]
 #[should_panic(expected = "the sound holder is barred")]
 fn a_sound_holder_serves_once_the_faulty_one_that_it_contradicted_is_dead() {
-    serves_the_next_request_after_a_faulty_holder_s_death(false, false);
+    serves_the_next_request_after_a_faulty_holder_s_death(false);
 }
 
 #[test]
-fn with_witnesses_it_does_if_that_one_was_faulty_when_the_answer_began() {
-    serves_the_next_request_after_a_faulty_holder_s_death(true, true);
+fn it_does_if_that_one_was_faulty_when_the_answer_began() {
+    serves_the_next_request_after_a_faulty_holder_s_death(true);
 }
 
 /// Two holders outvote a third, and then one of them leaves.
-fn goes_on_beside_an_outvoted_holder(witnesses: bool) {
-    let strategy = Strategy { witnesses, ..Strategy::default() };
-    let mut story = asking(strategy, &[[0, 4], [0, 4], BACK, BACK, BACK], &[Verify::WherePossible]).started();
+#[test]
+fn an_answer_goes_on_with_one_sound_holder_beside_one_that_has_been_outvoted() {
+    let mut story =
+        asking(Strategy::default(), &[[0, 4], [0, 4], BACK, BACK, BACK], &[Verify::WherePossible]).started();
     story.run_until_delivered(20);
     story.strike_server_of(BACK[0], Fault::Lie { for_s: 1000.0 });
     story.run_until_delivered(200);
@@ -219,16 +228,4 @@ fn goes_on_beside_an_outvoted_holder(witnesses: bool) {
     story.simulation.run_for(300.0);
     let session = &story.judge().0.sessions[0];
     assert!(session.end == End::Done && pause_ms(&session.tokens) < 10_000, "the answer has stalled");
-}
-
-// Known issue: journal/bugs/verifying-an-outvoted-holder-stalls-answers.md
-#[test]
-#[should_panic(expected = "the answer has stalled")]
-fn an_answer_goes_on_with_one_sound_holder_beside_one_that_has_been_outvoted() {
-    goes_on_beside_an_outvoted_holder(false);
-}
-
-#[test]
-fn with_witnesses_it_does() {
-    goes_on_beside_an_outvoted_holder(true);
 }

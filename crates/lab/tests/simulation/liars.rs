@@ -74,7 +74,7 @@ impl Tap for Deliberate {
 }
 
 #[test]
-fn a_liar_that_passes_the_exam_is_outvoted_by_a_third_chain() {
+fn a_liar_that_passes_the_exam_is_outvoted_by_a_third_holder() {
     let mut story = Story::with(&[[0, 5], [5, 8], [0, 8]], VERIFIED).tapped(Deliberate);
     story.run_until_delivered(1);
     story.simulation.run_for(0.1);
@@ -117,6 +117,15 @@ fn turncoats(session: &Session) -> Vec<String> {
     route.intersection(&witness).cloned().collect()
 }
 
+/// The peers that have been shown as the witnesses of their own hops.
+fn self_witnesses(session: &Session) -> Vec<&str> {
+    let pairs = session.routes.iter().zip(&session.witnesses).flat_map(|(route, witnesses)| {
+        route.chain.iter().flat_map(|hop| witnesses.chain.iter().map(move |witness| (hop, witness)))
+    });
+    let own = pairs.filter(|(a, b)| a.peer == b.peer && a.start < b.end && b.start < a.end);
+    own.map(|(hop, _)| hop.peer.as_str()).collect()
+}
+
 /// A verified session whose route has had two holders of block 0, and the third, which is its witness's.
 fn lopsided() -> (Story, Node) {
     lopsided_for(200)
@@ -135,14 +144,14 @@ fn lopsided_for(tokens: u32) -> (Story, Node) {
 }
 
 #[test]
-fn no_peer_changes_sides_if_another_holder_soon_comes() {
+fn no_peer_is_its_own_witness_when_one_is_lost_and_another_holder_soon_comes() {
     let (mut story, witness) = lopsided();
     // It takes some seconds to start.
     story.add_peer([0, 4]);
     story.simulation.run_for(2.0);
     story.simulation.strike(witness, Fault::Crash);
-    let turncoats = turncoats(&story.ends_well());
-    assert!(turncoats.is_empty(), "{turncoats:?}");
+    let session = story.ends_well();
+    assert!(self_witnesses(&session).is_empty() && session.unverified.is_empty(), "{:?}", session.witnesses);
 }
 
 #[test]
@@ -164,11 +173,11 @@ fn a_long_prompt_is_not_begun_again_for_a_hop_that_is_silent_for_a_fraction_of_i
     assert!(violations.iter().all(|it| it.kind == relay_lab::check::Breach::LateAnswer), "{violations:?}");
     let session = history.sessions.swap_remove(0);
     assert_eq!(session.end, relay_lab::history::End::Done);
-    assert!(turncoats(&session).is_empty() && session.tokens[0].ms < 80_000, "{:?}", session.tokens[0]);
+    assert!(self_witnesses(&session).is_empty() && session.tokens[0].ms < 80_000, "{:?}", session.tokens[0]);
 }
 
 #[test]
-fn a_peer_changes_sides_rather_than_leave_a_session_with_two_holders_stalled() {
+fn a_peer_changes_roles_rather_than_leave_a_session_with_two_holders_stalled() {
     let (mut story, witness) = lopsided();
     story.simulation.strike(witness, Fault::Crash);
     assert!(!turncoats(&story.ends_well()).is_empty());
@@ -186,15 +195,17 @@ fn nor_does_it_wait_until_a_peer_that_is_leaving_has_gone() {
 }
 
 #[test]
-fn a_chain_that_ran_ahead_confirms_nothing_for_long_once_a_block_of_it_is_lost() {
+fn once_a_block_has_lost_one_of_two_holders_only_the_tokens_come_that_both_have_computed() {
     for fault in [Fault::Crash, Fault::Vanish] {
         let mut story = Story::with(&[[0, 8], [0, 8]], &[VERIFIED[0], "peers.1.step_ms=60"]);
         story.run_until_delivered(20);
         let is_fast = |&node: &Node| story.simulation.director().spec(node).class == "peer0";
         let fast = story.simulation.director().holders_of(0).find(is_fast).unwrap();
         story.simulation.strike(fast, fault);
-        story.simulation.run_for(4.0);
+        // The slow one needs a quarter of a minute for the 32 tokens that wait for it.
+        story.simulation.run_for(20.0);
         let delivered = story.session().tokens.len();
+        assert!(delivered <= 20 + 64, "{delivered}");
         story.simulation.run_for(10.0);
         assert_eq!(story.session().tokens.len(), delivered);
         assert_eq!(story.session().notices.last().unwrap().reason(), Some(Reason::Capacity));

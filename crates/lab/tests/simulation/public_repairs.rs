@@ -87,10 +87,8 @@ fn an_answer_that_two_holders_can_cache_only_once_each_leaves_half_of_the_rest_t
     assert_eq!(tokens, [[800, 5], [800, 0]]);
 }
 
-// Known issue: journal/bugs/verifying-one-spare-holder-falls-behind.md
 #[test]
-#[should_panic(expected = "the spare holder was behind")]
-fn so_do_six_long_answers() {
+fn six_long_answers_with_one_holder_to_spare_outlive_a_loss_in_time() {
     let pins = [FRONT, FRONT, FRONT, BACK, BACK, BACK];
     let load = [
         "load.prompt_tokens={ median = 2200, sigma = 0, max = 2200 }",

@@ -48,7 +48,7 @@ impl Checkpoint {
         for chunk in self.unreadable(part, |chunk, bytes| self.read_from(store, chunk, bytes)) {
             let mut bytes = vec![0; self.chunk_bytes(chunk).expect("the manifest lists it")];
             self.read_into(chunk, &mut bytes)?;
-            store.write(chunk, &bytes).map_err(unwritten)?;
+            self.write_to(store, chunk, &bytes).map_err(unwritten)?;
         }
         store.sync(part).map_err(unwritten)
     }

@@ -3,7 +3,7 @@
 use super::encoding::Encoding;
 use crate::Part;
 use crate::decoder::{Config, Tensor};
-use relay_kernels::{Format, Precision};
+use relay_kernels::{Format, KvFormat, Precision};
 use serde::{Deserialize, Serialize};
 
 /// The most that is lost when a download breaks. The manifest takes 32 bytes for each.
@@ -71,11 +71,14 @@ impl Manifest {
 
     /// Blocks that are stored wholly in `f32` keep all 32 bits of their caches and activations too. So an exported
     /// seeded model computes the bits of its original, and any model widened to `f32` shows what rounding costs it.
-    pub fn precision(&self) -> Precision {
-        let mut encodings =
-            (0..self.config.blocks()).flat_map(|index| &self.part(Part::Block(index)).encodings);
-        let is_f32 = |encoding: &Encoding| encoding.format() == Format::F32;
-        if encodings.all(is_f32) { Precision::Full } else { Precision::Half }
+    /// If any block has a quantised matrix, all attend in integers.
+    pub fn kv_format(&self) -> KvFormat {
+        let encodings = (0..self.config.blocks()).flat_map(|index| &self.part(Part::Block(index)).encodings);
+        encodings.fold(Precision::Full.into(), |so_far, encoding| match (so_far, encoding.format()) {
+            (_, Format::F32) => so_far,
+            (KvFormat::Floats(_), Format::F16 | Format::BF16) => Precision::Half.into(),
+            _ => KvFormat::Integers,
+        })
     }
 
     /// Whether the two differ in nothing but their hashes and their text settings, which publishers often mend.

@@ -28,6 +28,7 @@ mod pre_tokenizers;
 mod quantisation;
 mod rate_limit;
 mod scan;
+mod shelf;
 mod spare;
 mod store;
 mod tiktoken;
@@ -186,7 +187,8 @@ impl Checkpoint {
             return Err(ModelError::WrongChunk { part: chunk.part });
         }
         let Some(store) = self.store_or_copies() else { return Ok(()) };
-        store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
+        self.write_to(store, chunk, bytes)
+            .map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
     /// Makes a fetched part outlast a power cut.

@@ -6,7 +6,7 @@ use relay_disk::Readers;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 /// How often a part that another process may delete is looked at again.
@@ -19,6 +19,10 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Store {
     folder: PathBuf,
+    /// The most bytes that it and the stores beside it may take.
+    pub limit: OnceLock<u64>,
+    /// The folder that says which of those their swarms have left.
+    pub notes: OnceLock<PathBuf>,
     /// The locks on the parts that this process counts on.
     reserved: Mutex<Vec<(Part, File)>>,
     /// Held while a part is synced, so that no sync succeeds before an earlier one's failure is dealt with.
@@ -30,17 +34,27 @@ impl Store {
     pub fn new(dir: &Path, hash: [u8; 32]) -> Store {
         Store {
             folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]),
+            limit: OnceLock::new(),
+            notes: OnceLock::new(),
             reserved: Mutex::default(),
             syncing: Mutex::default(),
         }
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub fn path(&self, part: Part) -> PathBuf {
-        self.folder.join(match part {
+        self.folder.join(Store::name(part))
+    }
+
+    pub fn name(part: Part) -> String {
+        match part {
             Part::Embedding => "embedding".into(),
             Part::Ends => "ends".into(),
             Part::Block(index) => format!("block-{index}"),
-        })
+        }
     }
 
     pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
@@ -51,13 +65,19 @@ impl Store {
         File::open(self.path(part))?.read_exact_at(offset, bytes)
     }
 
-    /// It reserves the chunk's part too.
-    pub fn write(&self, chunk: Chunk, bytes: &[u8]) -> io::Result<()> {
+    /// It reserves the chunk's part too, if `check_room` allows that. No other part is begun meanwhile.
+    pub fn write(
+        &self,
+        chunk: Chunk,
+        bytes: &[u8],
+        check_room: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         relay_disk::create_folder(&self.folder, Readers::Usual)?;
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
         let mut reserved = self.reserved();
         if reserved.iter().all(|(part, _)| *part != chunk.part) {
+            check_room()?;
             let _created = self.wait_for(chunk.part, &options)?;
             // A file that stayed open for writing would keep its file system from being made read-only.
             reserved.push((chunk.part, self.wait_for(chunk.part, File::options().read(true))?));

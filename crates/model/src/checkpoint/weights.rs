@@ -55,7 +55,7 @@ impl<'a> PartWeights<'a> {
         self.failure.into_inner().map_or(Ok(built), Err)
     }
 
-    /// Zeros in the shape of a part.
+    /// Zeros in the shape of a part, but for a router and the norm before it: rows must choose different experts, as real ones do.
     pub fn blank(checkpoint: &'a Checkpoint, part: Part) -> Self {
         let mut end = 0;
         let place = |(tensor, encoding): (Tensor, Encoding)| {
@@ -141,6 +141,9 @@ impl<'a> PartWeights<'a> {
 impl Source for PartWeights<'_> {
     fn table(&self, stem: &str) -> Table {
         let (tensor, encoding, place) = self.find(stem, ".weight").expect("the config lists the matrix");
+        if self.is_blank && stem == "ffn_gate_inp" {
+            return Table::of_floats(&Vec::from_iter(crate::question(tensor.weights())), tensor.inputs());
+        }
         encoding.table(tensor, self.read(place))
     }
 
@@ -182,7 +185,9 @@ impl Source for PartWeights<'_> {
     fn vector(&self, stem: &str) -> Vec<f32> {
         let (_, encoding, place) = self.find(stem, ".weight").expect("the config lists the vector");
         let mut vector = encoding.floats(&self.read(place));
-        if self.checkpoint.manifest.config.style.norms_lack_one.includes(stem) {
+        if self.checkpoint.manifest.config.style.norms_lack_one.includes(stem)
+            || self.is_blank && stem == "ffn_norm"
+        {
             vector.iter_mut().for_each(|weight| *weight += 1.0);
         }
         vector

@@ -27,6 +27,10 @@ impl Affine {
         self.linear.announce(ahead);
     }
 
+    pub fn parts(&self) -> (&Linear, &[f32]) {
+        (&self.linear, &self.bias)
+    }
+
     pub fn outputs(&self) -> usize {
         self.linear.outputs()
     }

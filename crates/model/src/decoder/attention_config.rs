@@ -8,7 +8,7 @@ use super::{
     SummaryConfig, Tensor, Variation,
 };
 use crate::{CacheCost, PAGE_POSITIONS};
-use relay_kernels::{KvShape, Precision};
+use relay_kernels::{KvFormat, KvShape};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,52 +158,54 @@ impl AttentionConfig {
     }
 
     /// The memory that a session's cache takes.
-    pub fn cache_cost(&self, width: usize, precision: Precision) -> CacheCost {
+    pub fn cache_cost(&self, width: usize, format: KvFormat) -> CacheCost {
         match self.projection.recurrent() {
-            Some(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, precision)),
-            None => CacheCost::Position(self.cache_bytes(width, precision)[0] as u64),
+            Some(it) => CacheCost::Recurrent(it.recurrence(self.heads, width, format.precision())),
+            None => CacheCost::Position(self.cache_bytes(width, format)[0] as u64),
         }
     }
 
     /// What a session's summaries and trails take whatever its length, in positions of this block's cache. So does the rest of its last page.
-    pub fn upkeep(&self, width: usize, precision: Precision) -> u32 {
-        let bytes = self.projection.recurrent().is_none().then(|| self.cache_bytes(width, precision));
+    pub fn upkeep(&self, width: usize, format: KvFormat) -> u32 {
+        let bytes = self.projection.recurrent().is_none().then(|| self.cache_bytes(width, format));
         let Some([each, once]) = bytes.filter(|&[_, once]| once > 0) else { return 0 };
         u32::try_from(once.div_ceil(each)).unwrap_or(u32::MAX).saturating_add(PAGE_POSITIONS)
     }
 
     /// For each position, and once.
-    fn cache_bytes(&self, width: usize, precision: Precision) -> [usize; 2] {
-        let of_heads = [self.kv_shapes(precision).map(KvShape::position_bytes).sum(), 0];
+    fn cache_bytes(&self, width: usize, format: KvFormat) -> [usize; 2] {
+        let of_heads = [self.kv_shapes(format).map(KvShape::position_bytes).sum(), 0];
         let of_summaries =
-            self.summaries(precision).into_iter().map(|(config, shape)| config.cache_bytes(shape));
+            self.summaries(format).into_iter().map(|(config, shape)| config.cache_bytes(shape));
         let of_trails =
             if let Projection::Relative(it) = self.projection { it.trail_bytes(width) } else { [0; 2] };
         of_summaries.chain([of_trails]).fold(of_heads, |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
     }
 
     /// Those that it attends to, and then those of its indexer, as far as it has either.
-    pub(super) fn summaries(&self, precision: Precision) -> Vec<(SummaryConfig, KvShape)> {
+    pub(super) fn summaries(&self, format: KvFormat) -> Vec<(SummaryConfig, KvShape)> {
         let (own, indexer) = match self.projection {
             Projection::Compressed(compressed) => (compressed.summaries, compressed.indexer),
             Projection::Varied(_, Variation::GatedWithIndexer(indexer)) => (None, Some(indexer)),
             _ => (None, None),
         };
-        let own = own.map(|summaries| (summaries, self.geometry().kv_shape(precision)));
+        let own = own.map(|summaries| (summaries, self.geometry().kv_shape(format)));
         own.into_iter()
-            .chain(indexer.map(|it| (it.summaries, keys_only(it.summaries.width, precision))))
+            .chain(indexer.map(|it| (it.summaries, keys_only(it.summaries.width, format.precision()))))
             .collect()
     }
 
-    /// Of each key-value head, and then of the indexer's keys.
-    pub(super) fn kv_shapes(&self, precision: Precision) -> impl Iterator<Item = KvShape> + use<> {
-        let geometry = self.geometry();
+    /// Of each key-value head, and then of the indexer's keys, which are always floats.
+    pub fn kv_shapes(&self, format: KvFormat) -> impl Iterator<Item = KvShape> + use<> {
+        let (geometry, precision) = (self.geometry(), format.precision());
+        // Only floats take biases.
+        let format = if let Projection::Relative(_) = self.projection { precision.into() } else { format };
         let of_indexer = match self.projection {
             Projection::Sparse(_, indexer) => Some(indexer.kv_shape(precision)),
             Projection::Varied(_, Variation::Indexer(indexer)) => Some(indexer.kv_shape(precision)),
             _ => None,
         };
-        std::iter::repeat_n(geometry.kv_shape(precision), geometry.kv_heads).chain(of_indexer)
+        std::iter::repeat_n(geometry.kv_shape(format), geometry.kv_heads).chain(of_indexer)
     }
 
     /// Of all heads' values together.

@@ -68,11 +68,16 @@ impl DeltaShape {
 
     fn kv_shape(self, precision: Precision) -> KvShape {
         let value_width = self.group * (self.value_width + 1);
-        KvShape { key_width: self.key_width, value_width, value_is_in_key: false, precision }
+        KvShape { key_width: self.key_width, value_width, value_is_in_key: false, format: precision.into() }
     }
 
     fn kept_shape(self, precision: Precision) -> KvShape {
-        KvShape { key_width: self.group * self.value_width, value_width: 1, value_is_in_key: true, precision }
+        KvShape {
+            key_width: self.group * self.value_width,
+            value_width: 1,
+            value_is_in_key: true,
+            format: precision.into(),
+        }
     }
 
     /// How many entries that are never read come before the last fold. An entry's place in its page fixes the order of sums, and

@@ -74,6 +74,23 @@ impl ExpertsConfig {
         ])
     }
 
+    /// Each expert's network.
+    pub(crate) fn load_each(&self, width: usize, source: &dyn Source) -> Vec<FeedForward> {
+        let ExpertsConfig { router, inner_width, activation, .. } = *self;
+        let stack = |stem, outputs| Stack { source, stem, outputs, bias: source.bias(stem) };
+        let gate_up = match self.gate_up {
+            GateUp::Apart => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
+            GateUp::Interleaved | GateUp::Halves => vec![stack("ffn_gate_up_exps", 2 * inner_width)],
+        };
+        let down = [stack("ffn_down_exps", width)];
+        let expert = |index| FeedForward {
+            gate_up: Stack::join(&gate_up, index, if self.gate_up == GateUp::Interleaved { 2 } else { 1 }),
+            activation,
+            down: Stack::join(&down, index, 1),
+        };
+        (0..router.experts).map(expert).collect()
+    }
+
     pub fn tensors(&self, width: usize) -> Vec<Tensor> {
         let (count, inner_width) = (self.router.experts, self.inner_width);
         let stack = |stem, outputs, inputs| Tensor::affine(stem, &[count, outputs, inputs], self.biased);
@@ -112,18 +129,7 @@ pub struct Experts {
 
 impl Experts {
     pub fn load(config: &ExpertsConfig, width: usize, source: &dyn Source) -> Experts {
-        let ExpertsConfig { router, inner_width, activation, shared, .. } = *config;
-        let stack = |stem, outputs| Stack { source, stem, outputs, bias: source.bias(stem) };
-        let gate_up = match config.gate_up {
-            GateUp::Apart => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
-            GateUp::Interleaved | GateUp::Halves => vec![stack("ffn_gate_up_exps", 2 * inner_width)],
-        };
-        let down = [stack("ffn_down_exps", width)];
-        let expert = |index| FeedForward {
-            gate_up: Stack::join(&gate_up, index, if config.gate_up == GateUp::Interleaved { 2 } else { 1 }),
-            activation,
-            down: Stack::join(&down, index, 1),
-        };
+        let ExpertsConfig { router, activation, shared, .. } = *config;
         Experts {
             config: router,
             width,
@@ -132,7 +138,7 @@ impl Experts {
             tokens_experts: (router.scoring == Scoring::RootOfSoftplusByToken)
                 .then(|| source.vector(TOKENS_EXPERTS)),
             gains: Vec::new(),
-            experts: (0..router.experts).map(expert).collect(),
+            experts: config.load_each(width, source),
             shared_gate: matches!(shared, Shared::Gated(_))
                 .then(|| Affine::load(source, &[SHARED_GATE], width)),
             shared: shared

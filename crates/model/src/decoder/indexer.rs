@@ -55,7 +55,7 @@ impl IndexerConfig {
 
 /// An indexer has only keys, so the value is said to lie within the key.
 pub fn keys_only(key_width: usize, precision: Precision) -> KvShape {
-    KvShape { key_width, value_width: 1, value_is_in_key: true, precision }
+    KvShape { key_width, value_width: 1, value_is_in_key: true, format: precision.into() }
 }
 
 #[derive(Debug)]

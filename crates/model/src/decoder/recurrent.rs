@@ -4,23 +4,29 @@ use super::affine::{Affine, Norm};
 use super::delta_log::{DeltaLog, DeltaShape, DeltaStep};
 use super::trail::{Cuts, Trail};
 use super::{
-    AttentionConfig, Config, Projection, RecurrentConfig, Source, finite_or_nan, first, sigmoid, sigmoids,
-    softplus,
+    AttentionConfig, Config, Projection, RecurrentConfig, Source, finite_or_nan, sigmoid, sigmoids, softplus,
 };
 use crate::Lane;
 use crate::finite::are_within;
 use relay_kernels::{Kernels, LARGE_TASK, Precision, share_out};
+use std::convert::Infallible;
 use std::ops::Range;
 
 #[derive(Debug)]
 pub struct Recurrent {
+    /// See [`RecurrentConfig::MATRICES`].
+    channels: Affine,
+    controls: Affine,
+    output: Affine,
+    rule: Rule,
+}
+
+/// All of a recurrent part but its matrices.
+#[derive(Debug)]
+pub struct Rule {
     config: RecurrentConfig,
     heads: usize,
     width: usize,
-    /// To the channels that are convolved.
-    channels: Affine,
-    /// To each value head's gates, then each one's share, then each one's step in time.
-    controls: Affine,
     /// `[taps][channels]`, the oldest position's first.
     taps: Vec<Vec<f32>>,
     /// For each value head: its log decay in a step of 1, and what is added to its step.
@@ -31,7 +37,6 @@ pub struct Recurrent {
     output_norm: Norm,
     /// Otherwise the gates pass a SiLU.
     has_sigmoid_gates: bool,
-    output: Affine,
 }
 
 /// A session's state in a recurrent part.
@@ -78,39 +83,17 @@ impl Recurrent {
         model: &Config,
         source: &dyn Source,
     ) -> Recurrent {
-        /// Added to the square of a query's or a key's length.
-        const EPSILON: f32 = 1e-6;
-        let (heads, width, key_width) = (attention.heads, model.width, config.key_width as f32);
-        let (taps, rates) = (source.vector("ssm_conv1d"), source.vector("ssm_a").into_iter());
-        let unit_norm =
-            |length: f32| Norm::new(vec![length / key_width.sqrt(); config.key_width], EPSILON / key_width);
+        let [channels, controls, output] = RecurrentConfig::MATRICES;
         Recurrent {
-            config: *config,
-            heads,
-            width,
-            channels: Affine::load(source, &["attn_qkv"], width),
-            controls: Affine::load(source, &["attn_gate", "ssm_beta", "ssm_alpha"], width),
-            taps: (0..config.taps)
-                .map(|tap| taps[tap..].iter().step_by(config.taps).copied().collect())
-                .collect(),
-            rates: rates
-                .map(|rate| if config.is_converted { rate } else { -libm::expf(finite_or_nan(rate)) })
-                .collect(),
-            step_biases: source.bias("ssm_dt"),
-            unit_norms: [attention.scale, 1.0].map(unit_norm),
-            output_norm: Norm::load(source, "ssm_norm", model.norm_epsilon),
-            has_sigmoid_gates: matches!(attention.projection, Projection::SigmoidRecurrent(_)),
-            output: Affine::load(source, &["ssm_out"], heads * config.value_width),
+            channels: Affine::load(source, channels, model.width),
+            controls: Affine::load(source, controls, model.width),
+            rule: Rule::load(config, attention, model, source),
+            output: Affine::load(source, output, attention.heads * config.value_width),
         }
     }
 
     pub fn new_cache(&self, precision: Precision) -> RecurrentCache {
-        RecurrentCache {
-            precision,
-            inputs: Trail::default(),
-            recent: Vec::new(),
-            logs: vec![DeltaLog::new(self.config.delta_shape(self.heads), precision); self.config.key_heads],
-        }
+        self.rule.new_cache(precision)
     }
 
     /// From `[rows][width]` to the same shape, at the start of `product`. Each row goes on from the state of the lane that
@@ -128,10 +111,67 @@ impl Recurrent {
             |lane| row_lanes.partition_point(|&it| it < lane)..row_lanes.partition_point(|&it| it <= lane);
         let runs = lanes.iter_mut().enumerate().map(|(lane, it)| (rows_of(lane), it.cache.recurrent()));
         let mut runs = Vec::from_iter(runs.filter(|(rows, _)| !rows.is_empty()));
-        let windows = self.append(kernels, rows, &mut runs);
-        let controls = &mut Vec::new();
-        let controls = &*self.controls.apply(kernels, rows, controls);
+        let to_channels = |inputs: &[f32]| {
+            let mut channels = Vec::new();
+            self.channels.apply(kernels, inputs, &mut channels);
+            Ok::<_, Infallible>(channels)
+        };
+        let controls = self.controls.apply(kernels, rows, product);
+        let Ok(gated) = self.rule.advance(kernels, rows, &mut runs, controls, to_channels);
+        self.output.apply(kernels, &gated, product)
+    }
+}
 
+impl Rule {
+    pub fn load(
+        config: &RecurrentConfig,
+        attention: &AttentionConfig,
+        model: &Config,
+        source: &dyn Source,
+    ) -> Rule {
+        /// Added to the square of a query's or a key's length.
+        const EPSILON: f32 = 1e-6;
+        let (heads, width, key_width) = (attention.heads, model.width, config.key_width as f32);
+        let (taps, rates) = (source.vector("ssm_conv1d"), source.vector("ssm_a").into_iter());
+        let unit_norm =
+            |length: f32| Norm::new(vec![length / key_width.sqrt(); config.key_width], EPSILON / key_width);
+        Rule {
+            config: *config,
+            heads,
+            width,
+            taps: (0..config.taps)
+                .map(|tap| taps[tap..].iter().step_by(config.taps).copied().collect())
+                .collect(),
+            rates: rates
+                .map(|rate| if config.is_converted { rate } else { -libm::expf(finite_or_nan(rate)) })
+                .collect(),
+            step_biases: source.bias("ssm_dt"),
+            unit_norms: [attention.scale, 1.0].map(unit_norm),
+            output_norm: Norm::load(source, "ssm_norm", model.norm_epsilon),
+            has_sigmoid_gates: matches!(attention.projection, Projection::SigmoidRecurrent(_)),
+        }
+    }
+
+    pub fn new_cache(&self, precision: Precision) -> RecurrentCache {
+        RecurrentCache {
+            precision,
+            inputs: Trail::default(),
+            recent: Vec::new(),
+            logs: vec![DeltaLog::new(self.config.delta_shape(self.heads), precision); self.config.key_heads],
+        }
+    }
+
+    /// From `[rows][width]` and their `controls` to the inputs of the last matrix. Each run of rows goes on from its cache, and
+    /// `to_channels` multiplies by the first matrix.
+    pub fn advance<E>(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        runs: &mut [(Range<usize>, &mut RecurrentCache)],
+        controls: &[f32],
+        to_channels: impl FnOnce(&[f32]) -> Result<Vec<f32>, E>,
+    ) -> Result<Vec<f32>, E> {
+        let windows = self.append(rows, runs, to_channels)?;
         let mut tasks = Vec::new();
         for ((rows, cache), window) in runs.iter_mut().zip(&windows) {
             let task =
@@ -143,8 +183,7 @@ impl Recurrent {
         });
 
         let DeltaShape { value_width, group, .. } = self.config.delta_shape(self.heads);
-        let mut gated = Vec::new();
-        let gated = first(&mut gated, row_lanes.len() * self.heads * value_width);
+        let mut gated = vec![0.0; rows.len() / self.width * self.heads * value_width];
         for Task { key_head, rows, outputs, .. } in tasks {
             for (index, output) in outputs.chunks_exact(value_width).enumerate() {
                 let place =
@@ -152,26 +191,27 @@ impl Recurrent {
                 gated[place * value_width..][..value_width].copy_from_slice(output);
             }
         }
-        let updates = self.output.apply(kernels, gated, product);
         // The cache clamps what it cannot hold. Such a row's result is wrong, and must show it.
         let largest = runs[0].1.precision.largest_cached();
-        for (row, update) in rows.chunks_exact(self.width).zip(updates.chunks_exact_mut(self.width)) {
+        for (row, gated) in
+            rows.chunks_exact(self.width).zip(gated.chunks_exact_mut(self.heads * value_width))
+        {
             if !are_within(row, largest) {
-                update.fill(f32::NAN);
+                gated.fill(f32::NAN);
             }
         }
-        updates
+        Ok(gated)
     }
 
     /// Caches each run's `rows`, and gives their channels after those of the positions just before. Channels are made of
     /// the inputs as they were stored, so that they come out the same after a cut.
-    fn append(
+    fn append<E>(
         &self,
-        kernels: Kernels,
         rows: &[f32],
         runs: &mut [(Range<usize>, &mut RecurrentCache)],
-    ) -> Vec<Vec<f32>> {
-        let (width, channels, before) = (self.width, self.channels.outputs(), self.config.taps - 1);
+        to_channels: impl FnOnce(&[f32]) -> Result<Vec<f32>, E>,
+    ) -> Result<Vec<Vec<f32>>, E> {
+        let (width, channels, before) = (self.width, self.config.channels(self.heads), self.config.taps - 1);
         let (mut inputs, mut counts) = (Vec::new(), Vec::new());
         for (run, cache) in runs.iter_mut() {
             let start = cache.positions().saturating_sub(if cache.recent.is_empty() { before } else { 0 });
@@ -184,8 +224,8 @@ impl Recurrent {
             counts.push(cache.positions() - start);
             cache.inputs.forget(before, Cuts::Recurrent);
         }
-        let mut all = Vec::new();
-        let mut rest = &*self.channels.apply(kernels, &inputs, &mut all);
+        let all = to_channels(&inputs)?;
+        let mut rest = &all[..];
         let window = |((run, cache), count): (&mut (Range<usize>, &mut RecurrentCache), usize)| {
             // Zeros come before the first position.
             let mut window = std::mem::take(&mut cache.recent);
@@ -194,7 +234,7 @@ impl Recurrent {
             cache.recent = window[run.len() * channels..].into();
             window
         };
-        runs.iter_mut().zip(counts).map(window).collect()
+        Ok(runs.iter_mut().zip(counts).map(window).collect())
     }
 
     fn run(&self, kernels: Kernels, task: &mut Task<'_>, controls: &[f32]) {
@@ -210,13 +250,13 @@ impl Recurrent {
         let channels = Vec::from_iter(of_keys.into_iter().chain(heads.iter().map(of_value)));
         let [query, key, normed] = &mut <[Vec<f32>; 3]>::default();
         for (index, controls) in controls
-            .chunks_exact(self.controls.outputs())
+            .chunks_exact(self.heads * (value_width + 2))
             .skip(task.rows.start)
             .take(task.rows.len())
             .enumerate()
         {
             let convolved =
-                self.convolve(kernels, &task.window[index * self.channels.outputs()..], &channels);
+                self.convolve(kernels, &task.window[index * self.config.channels(self.heads)..], &channels);
             let (gates, rest) = controls.split_at(self.heads * value_width);
             let log_decay =
                 |&head: &usize| self.rates[head] * softplus(rest[self.heads + head] + self.step_biases[head]);
@@ -247,7 +287,7 @@ impl Recurrent {
         for range in channels {
             let start = sums.len();
             sums.resize(start + range.len(), 0.0);
-            for (taps, row) in self.taps.iter().zip(window.chunks_exact(self.channels.outputs())) {
+            for (taps, row) in self.taps.iter().zip(window.chunks_exact(self.config.channels(self.heads))) {
                 let terms = taps[range.clone()].iter().zip(&row[range.clone()]);
                 sums[start..].iter_mut().zip(terms).for_each(|(sum, (tap, value))| *sum += tap * value);
             }

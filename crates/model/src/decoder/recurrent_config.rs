@@ -21,6 +21,10 @@ pub struct RecurrentConfig {
 }
 
 impl RecurrentConfig {
+    /// The stems of its three layers: to the channels that are convolved; to each value head's gates, then each one's share, then
+    /// each one's step in time; and to its output.
+    pub const MATRICES: [&[&str]; 3] = [&["attn_qkv"], &["attn_gate", "ssm_beta", "ssm_alpha"], &["ssm_out"]];
+
     pub fn check(&self, heads: usize) -> Result<(), String> {
         /// A fold's work grows with the square of a key's width. Real ones have 128, and four taps.
         const MOST_KEY_WIDTH: usize = 512;
@@ -66,7 +70,7 @@ impl RecurrentConfig {
     }
 
     /// Of all queries, then all keys, then all values.
-    pub(super) fn channels(&self, heads: usize) -> usize {
+    pub fn channels(&self, heads: usize) -> usize {
         2 * self.key_heads * self.key_width + heads * self.value_width
     }
 

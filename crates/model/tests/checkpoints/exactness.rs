@@ -1,6 +1,7 @@
 use crate::common::{self, embed, forward, step};
 use crate::tiny::{Gguf, Tensor};
 use crate::{open, run};
+use relay_kernels::{Format, Linear, Rows};
 use relay_model::{
     Checkpoint, History, Kernels, Lane, Model, ModelError, Part, Sampling, ShortFloat, export,
 };
@@ -15,21 +16,41 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "af3ddc203bb32047", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "681c9c0fd411ab6c", "{kernels:?}");
     }
+}
+
+/// The same weights in F32, where nothing is rounded.
+fn widened(mut gguf: Gguf) -> Gguf {
+    use Format::*;
+    let formats = [(1, F16), (2, Q4_0), (3, Q4_1), (8, Q8_0), (12, Q4_K), (14, Q6_K)];
+    for Tensor { kind, shape, bytes } in gguf.tensors.values_mut() {
+        let Some(&(_, format)) = formats.iter().find(|(number, _)| number == kind) else { continue };
+        let inputs = shape[0] as usize;
+        let rows = bytes.chunks(format.row_bytes(inputs).unwrap()).collect();
+        let (linear, mut weights) =
+            (Linear::new(&[Rows { format, rows }], inputs), vec![0.0; inputs * shape[1] as usize]);
+        weights.chunks_mut(inputs).enumerate().for_each(|(output, row)| linear.row(output, row));
+        (*kind, *bytes) = (0, weights.into_iter().flat_map(f32::to_le_bytes).collect());
+    }
+    gguf
 }
 
 #[test]
 fn logits_agree_with_llama_cpp() {
-    // The script that records the fixture finds the file there.
-    let model = open(&Gguf::tiny(2).write(env!("CARGO_TARGET_TMPDIR").as_ref(), "tiny.gguf"));
-    let outputs = forward(&model, embed(&model, &Vec::from_iter((0..70).map(|i| i * 7 % 256))));
-    let ours = model.logits(&outputs[69 * 256..]);
     let theirs: Vec<f32> = serde_json::from_str(include_str!("../fixtures/llama-cpp.json")).unwrap();
-    assert_eq!(ours.len(), theirs.len());
-    for (ours, theirs) in ours.iter().zip(theirs) {
-        // The fixture is of weights widened to F32, where nothing is rounded.
-        assert!((ours - theirs).abs() < 5e-2, "{ours} against {theirs}");
+    // The fixture is of widened weights. Most of the quantised model's difference is its values' 8 bits.
+    for (gguf, name, tolerance) in
+        [(Gguf::tiny(2), "tiny.gguf", 0.15), (widened(Gguf::tiny(2)), "widened.gguf", 1e-3)]
+    {
+        // The script that records the fixture finds the file there.
+        let model = open(&gguf.write(env!("CARGO_TARGET_TMPDIR").as_ref(), name));
+        let outputs = forward(&model, embed(&model, &Vec::from_iter((0..70).map(|i| i * 7 % 256))));
+        let ours = model.logits(&outputs[69 * 256..]);
+        assert_eq!(ours.len(), theirs.len());
+        for (ours, theirs) in ours.iter().zip(&theirs) {
+            assert!((ours - theirs).abs() < tolerance, "{ours} against {theirs} in {name}");
+        }
     }
 }
 
@@ -141,11 +162,11 @@ fn a_checkpoint_with_q5_k_among_its_formats_runs() {
 }
 
 #[test]
-fn a_quantised_model_caches_and_sends_sixteen_bits_a_value() {
+fn a_quantised_model_caches_integers_and_sends_sixteen_bits_a_value() {
     let dir = tempdir().unwrap();
     let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
-    // Two heads of 64, for keys and for values.
-    assert_eq!((model.footprint().position(), model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
+    // Two heads of 64, with two bytes for a key, one for a value, and two scales.
+    assert_eq!((model.footprint().position(), model.info().activation_bytes()), (2 * (3 * 64 + 8), 256 * 2));
     let outputs = forward(&model, embed(&model, &[1, 2, 3]));
     assert!(outputs.into_iter().all(|output| ShortFloat::exactly(output).is_some()));
 }

@@ -2,6 +2,7 @@
 
 mod buckets;
 mod circuits;
+mod coded_rows;
 mod costs;
 #[cfg(target_os = "linux")]
 mod heals;

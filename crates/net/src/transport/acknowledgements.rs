@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
@@ -47,6 +47,14 @@ impl Descriptor {
         None
     }
 
+    /// Whether it has had to send anything again, such as its SYN. False if the system does not tell.
+    pub fn has_retransmitted(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        return self.0.upgrade().is_some_and(|open| super::slow_start::has_retransmitted(*open));
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
     /// Sets how long what the socket sends may go unacknowledged.
     #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
     pub fn set_user_timeout(&self, timeout: Duration) {
@@ -70,7 +78,8 @@ pub struct NewSockets(Arc<Mutex<FxHashMap<SocketAddr, Vec<NewSocket>>>>);
 
 struct NewSocket {
     descriptor: Descriptor,
-    has_shaken_hands: bool,
+    /// Since when it has been shaking hands. `None` once that is over.
+    connected_at: Option<Instant>,
 }
 
 impl NewSockets {
@@ -82,19 +91,22 @@ impl NewSockets {
         }
         let sockets = all.entry(remote).or_default();
         sockets.retain(|other| other.is_open() && !other.descriptor.0.ptr_eq(&descriptor.0));
-        sockets.push(NewSocket { descriptor, has_shaken_hands });
+        sockets.push(NewSocket { descriptor, connected_at: (!has_shaken_hands).then(Instant::now) });
     }
 
-    pub(super) fn is_shaking_hands(&self, remote: SocketAddr) -> bool {
-        self.lock().get(&remote).into_iter().flatten().any(|it| it.is_open() && !it.has_shaken_hands)
+    /// When the oldest handshake with `remote` began that is still under way.
+    pub(super) fn shaking_hands_since(&self, remote: SocketAddr) -> Option<Instant> {
+        self.lock().get(&remote)?.iter().filter(|it| it.is_open()).filter_map(|it| it.connected_at).min()
     }
 
     /// The socket of the connection to `remote` that has just been established.
     pub fn take(&self, remote: SocketAddr) -> Descriptor {
         let mut all = self.lock();
         let mut sockets = all.remove(&remote).unwrap_or_default();
-        let first =
-            sockets.iter().position(|it| it.is_open() && it.has_shaken_hands).map(|at| sockets.remove(at));
+        let first = sockets
+            .iter()
+            .position(|it| it.is_open() && it.connected_at.is_none())
+            .map(|at| sockets.remove(at));
         all.extend((!sockets.is_empty()).then_some((remote, sockets)));
         first.map(|socket| socket.descriptor).unwrap_or_default()
     }

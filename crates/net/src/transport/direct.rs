@@ -9,13 +9,14 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Either, select};
+use futures::future::{Either, ready, select};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::{Multiaddr, PeerId, Transport};
 
 use super::NewSockets;
-use super::staggered::or_again;
+use super::staggered::{or_again, within};
+use super::turns::in_turn;
 use crate::address::socket_of;
 use crate::{Edge, open_files};
 
@@ -40,6 +41,7 @@ pub struct Direct {
     pub connections: Arc<Mutex<Connections>>,
     pub new_sockets: NewSockets,
     pub own_port: OwnPort,
+    pub dial_timeout: std::time::Duration,
     pub edge: Option<Arc<dyn Edge>>,
     /// The oldest first. Sending on one cuts its dial short.
     pub dials: VecDeque<oneshot::Sender<()>>,
@@ -114,22 +116,32 @@ impl Transport for Direct {
         let connections = self.connections.clone();
         let dial_from =
             move |port_use| lock(&connections).dial(address.clone(), DialOpts { port_use, ..options });
-        let dial = if self.own_port.0.load(Ordering::Relaxed) {
-            or_at_once(dial_from(PortUse::Reuse)?, dial_from(PortUse::New)?)
-        } else {
-            let first = dial_from(PortUse::New)?;
-            or_again(first, move || dial_from(PortUse::New).ok(), (self.new_sockets.clone(), socket)).boxed()
+        let (is_from_own_port, sockets) = (self.own_port.0.load(Ordering::Relaxed), self.new_sockets.clone());
+        let begin = move || -> Result<Dial, TransportError<io::Error>> {
+            if is_from_own_port {
+                return Ok(or_at_once(dial_from(PortUse::Reuse)?, dial_from(PortUse::New)?));
+            }
+            let (first, dial_from) = (dial_from(PortUse::New)?, dial_from.clone());
+            Ok(or_again(first, move || dial_from(PortUse::New).ok(), (sockets.clone(), socket)).boxed())
         };
-        let dial = self.make_room_for(dial);
-        let Some(edge) = &self.edge else { return Ok(dial) };
-        // The real handshake runs during the wait, so that its cost is not added to it.
-        Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())
+        let (dial, sockets) = (begin()?, self.new_sockets.clone());
+        let again = move || begin().unwrap_or_else(|error| ready(Err(io::Error::other(error))).boxed());
+        let has_connected = move || sockets.shaking_hands_since(socket).is_some();
+        let mut dial = self.make_room_for(in_turn(dial, again, has_connected).boxed());
+        if let Some(edge) = &self.edge {
+            // The real handshake runs during the wait, so that its cost is not added to it.
+            dial = futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed();
+        }
+        Ok(within(self.dial_timeout, dial, (self.new_sockets.clone(), socket)).boxed())
     }
 
     fn poll(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
-        Pin::new(&mut *lock(&self.connections)).poll(cx)
+        let event = Pin::new(&mut *lock(&self.connections)).poll(cx);
+        let limited =
+            |upgrade| tokio::time::timeout(self.dial_timeout, upgrade).map(|outcome| outcome?).boxed();
+        event.map(|event| event.map_upgrade(limited))
     }
 }

@@ -6,6 +6,7 @@
 //! Reno, which has none. See journal/slow-start.md.
 
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,7 +18,9 @@ use libp2p::tcp::tokio::TcpStream;
 use nix::libc;
 use socket2::{SockRef, Socket};
 
-use super::{Acknowledged, Descriptor, Progress, lossy, narrow};
+use super::congestion::Link;
+use super::losses::{Losses, Sent};
+use super::{Acknowledged, Descriptor, Progress, lossy, narrow, turns};
 use crate::settings::{SILENCE, SILENT_RETRANSMISSIONS, SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 /// The slow start threshold of a connection that has met no congestion.
@@ -36,6 +39,8 @@ pub struct Stream {
     unseen_bytes: usize,
     control: lossy::Control,
     path: Option<narrow::Path>,
+    /// Only a client's sockets are sampled.
+    losses: Option<(&'static Link, IpAddr, Losses)>,
 }
 
 impl Stream {
@@ -45,7 +50,17 @@ impl Stream {
         let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
         let descriptor = Arc::new(socket.0.as_raw_fd());
         let path = narrow::Path::of(&socket.0);
-        Stream { descriptor, socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual, path }
+        let losses =
+            turns::link().and_then(|link| Some((link, socket.0.peer_addr().ok()?.ip(), Losses::default())));
+        Stream {
+            descriptor,
+            socket,
+            has_left_cubic,
+            unseen_bytes: 0,
+            control: lossy::Control::Usual,
+            path,
+            losses,
+        }
     }
 
     pub fn descriptor(&self) -> Descriptor {
@@ -95,9 +110,16 @@ impl AsyncWrite for Stream {
 
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let Stream { socket, path, .. } = self.get_mut();
+        let Stream { descriptor, socket, path, losses, .. } = self.get_mut();
         path.as_mut().map_or(Ok(()), |path| path.poll_stuck(cx, &socket.0))?;
-        Pin::new(socket).poll_read(cx, buffer)
+        let read = Pin::new(socket).poll_read(cx, buffer);
+        if let (Poll::Ready(Ok(1..)), Some((link, to, losses))) = (&read, losses) {
+            let now = Instant::now();
+            if let Some(loss) = losses.on_heard(now, || sent(**descriptor)) {
+                link.on_sample(now, *to, loss);
+            }
+        }
+        read
     }
 }
 
@@ -125,6 +147,14 @@ impl Congestion {
     fn has_found_limit(&self) -> bool {
         self.threshold < NO_THRESHOLD || (self.window >= SLOW_START_WINDOW && self.queue > SLOW_START_QUEUE)
     }
+}
+
+fn sent(descriptor: RawFd) -> Option<Sent> {
+    tcp_info(descriptor).map(|info| Sent { all: info.tcpi_data_segs_out, again: info.tcpi_total_retrans })
+}
+
+pub(super) fn has_retransmitted(descriptor: RawFd) -> bool {
+    tcp_info(descriptor).is_some_and(|info| info.tcpi_total_retrans > 0)
 }
 
 pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {

@@ -7,6 +7,7 @@ use libp2p::{Transport, tcp};
 
 #[cfg(target_os = "linux")]
 pub(super) use self::linux::set_user_timeout;
+use super::Descriptor;
 #[cfg(target_os = "linux")]
 use super::slow_start::Stream;
 use super::staggered::Staggered;
@@ -14,6 +15,14 @@ use crate::open_files;
 
 #[cfg(not(target_os = "linux"))]
 type Stream = TcpStream;
+
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn descriptor(socket: &Stream) -> Descriptor {
+    #[cfg(target_os = "linux")]
+    return socket.descriptor();
+    #[cfg(not(target_os = "linux"))]
+    Descriptor::default()
+}
 
 /// Sockets that send at once, buffer little, and recover quickly from a cut.
 pub fn sockets() -> Boxed<Stream> {

@@ -12,13 +12,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, pending, select_all};
+use futures::future::{BoxFuture, pending, poll_fn, select_all};
 use libp2p::core::transport::{DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::tcp::tokio::{TcpStream, Transport as Tcp};
 use libp2p::{Multiaddr, Transport};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::NewSockets;
+use super::congestion::Link;
+use super::{NewSockets, turns};
 use crate::address::socket_of;
 use crate::open_files;
 use crate::settings::SILENCE;
@@ -69,18 +70,17 @@ impl Transport for Staggered {
 }
 
 /// The `first` dial to `to`, or else one that is made `again` once the first has been shaking hands for [`SILENCE`].
+///
+/// Thousands hang in a cut, so none wakes to look at its socket. Only polling `first` can connect that.
 pub async fn or_again<T, Dial: Future<Output = io::Result<T>>>(
     first: Dial,
     again: impl FnOnce() -> Option<Dial>,
     (sockets, to): (NewSockets, SocketAddr),
 ) -> io::Result<T> {
     let second = async {
-        tokio::time::sleep(DELAYS[0]).await;
-        while !sockets.is_shaking_hands(to) {
-            tokio::time::sleep(DELAYS[0]).await;
-        }
-        tokio::time::sleep(SILENCE - DELAYS[0]).await;
-        let _permit = FURTHER.try_acquire().ok()?;
+        poll_fn(|_| sockets.shaking_hands_since(to).map_or(Poll::Pending, Poll::Ready)).await;
+        tokio::time::sleep(SILENCE).await;
+        let _permit = further_socket()?;
         again()?.await.ok()
     };
     tokio::select! {
@@ -90,10 +90,34 @@ pub async fn or_again<T, Dial: Future<Output = io::Result<T>>>(
     }
 }
 
+/// Gives a `dial` to `to` so much `time` to connect, and then as much to shake hands. The dials that a heal lets through are of all ages,
+/// and on a late event loop most would otherwise run out of time after the costly part.
+pub async fn within<T>(
+    time: Duration,
+    dial: impl Future<Output = io::Result<T>>,
+    (sockets, to): (NewSockets, SocketAddr),
+) -> io::Result<T> {
+    let end = async {
+        tokio::time::sleep(time).await;
+        if let Some(since) = sockets.shaking_hands_since(to) {
+            tokio::time::sleep_until((since + time).into()).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = dial => outcome,
+        () = end => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+fn further_socket() -> Option<SemaphorePermit<'static>> {
+    FURTHER.try_acquire().ok().filter(|_| turns::link().is_none_or(Link::admits_spare))
+}
+
 /// Never ends if it cannot connect, so that only the first socket makes a dial fail.
 async fn connect_after(delay: Duration, to: SocketAddr) -> TcpStream {
     tokio::time::sleep(delay).await;
-    if let Ok(_permit) = FURTHER.try_acquire()
+    if let Some(_permit) = further_socket()
         && let Ok(socket) = tokio::net::TcpStream::connect(to).await
         && socket.set_nodelay(true).is_ok()
     {

@@ -113,3 +113,16 @@ pub async fn pose_as_peer(mut stream: Stream, hello: Hello) -> io::Result<()> {
         }
     }
 }
+
+/// One row of so many `values`, which are bell-shaped and have 16 bits, as a checkpoint's are.
+pub fn rows_of(start: u32, values: usize) -> relay_protocol::Message {
+    use rand::{RngExt, SeedableRng};
+    use relay_protocol::{Message, ReplicaId, Rows, RunningHash, SessionId};
+
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    let mut value = || relay_model::ShortFloat::nearest((0..4).map(|_| rng.random_range(-1.0..1.0)).sum());
+    let (values, hash) = (Vec::from_iter((0..values).map(|_| f32::from(value()))).into(), RunningHash::ZERO);
+    let rows = Rows { start, prefixes: [hash].into(), values, hash, drafts: 0 };
+    let to = ReplicaId { session: SessionId(1), epoch: 1, nonce: 1 };
+    Message::Inputs { to, serial: 0, rows, spent: Default::default() }
+}

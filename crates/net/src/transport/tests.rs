@@ -120,3 +120,19 @@ async fn of_two_dials_to_one_address_each_connection_has_its_own_socket() {
         assert!(socket.acknowledged().is_some(), "it is the socket of the dial that has failed");
     }
 }
+
+#[tokio::test]
+async fn a_dial_that_connects_late_has_its_whole_time_to_shake_hands() {
+    let (time, to) = (Duration::from_millis(100), ([127, 0, 0, 1], 1).into());
+    let (sockets, open) = (NewSockets::default(), Arc::new(0));
+    let mut connected = None;
+    let dial = async {
+        tokio::time::sleep(time / 2).await;
+        connected = Some(std::time::Instant::now());
+        sockets.add(to, Descriptor(Arc::downgrade(&open)), false);
+        std::future::pending::<io::Result<()>>().await
+    };
+    let error = staggered::within(time, dial, (sockets.clone(), to)).await.unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    assert!(connected.unwrap().elapsed() >= time);
+}

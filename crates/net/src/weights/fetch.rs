@@ -97,12 +97,36 @@ impl Fetcher {
     pub async fn fetch_span(mut self, span: Span) -> Result<(), NetError> {
         self.making_room_for = Some(Arc::new(span.into()));
         let parts = self.checkpoint().parts_for(span.blocks());
+        if self.off_thread(|fetcher| fetcher.checkpoint().is_over_disk_limit()).await? {
+            self.shrink_to_limit(span).await?;
+        }
         // Even the user's own files may have been overwritten since the start.
         let fetched_bytes = self.fetch(parts.clone(), u32::MAX).await?;
         if self.checkpoint().is_fetched() || fetched_bytes > 0 {
             self.sync(parts.clone(), fetched_bytes).await?;
         }
         if self.checkpoint().keeps_copies() { self.copy(span, parts).await } else { Ok(()) }
+    }
+
+    /// As far as it can, since the limit may be lower than in an earlier run.
+    async fn shrink_to_limit(&self, span: Span) -> Result<(), NetError> {
+        while matches!(self.make_room_for(span).await?, Room::Made) {
+            if !self.off_thread(|fetcher| fetcher.checkpoint().is_over_disk_limit()).await? {
+                return Ok(());
+            }
+        }
+        tracing::warn!(
+            "the weights take more than --disk allows, but the rest are in use or may be the last copy"
+        );
+        Ok(())
+    }
+
+    async fn make_room_for(&self, span: Span) -> Result<Room, NetError> {
+        let needed = self.checkpoint().parts_for(span.blocks());
+        let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
+        others.retain(|part| !needed.contains(part));
+        let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
+        make_room(&self.node, others, sources).await.map_err(|_| NetError::Stopped)
     }
 
     async fn sync(&self, parts: Vec<Part>, fetched_bytes: u64) -> Result<(), NetError> {
@@ -346,11 +370,7 @@ impl Fetcher {
                 Err(error) if is_full(&error) => Box::new(error),
                 written => return Ok(written?),
             };
-            let needed = self.checkpoint().parts_for(span.blocks());
-            let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
-            others.retain(|part| !needed.contains(part));
-            let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
-            match make_room(&self.node, others, sources).await.map_err(|_| NetError::Stopped)? {
+            match self.make_room_for(*span).await? {
                 Room::Made => sleep(READERS_GRACE).await,
                 Room::Lacking { kept } => return Err(NetError::NoRoom { span: *span, kept, source }),
             }

@@ -1,7 +1,8 @@
-//! Makes room on a full disk, one part at a time, and never with the last copy of any weights.
+//! Makes room on a full disk, one part at a time, and never with the last copy of any weights that a swarm runs.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use relay_model::{Checkpoint, Part, SparePart};
@@ -25,8 +26,12 @@ pub enum Room {
     },
 }
 
-/// Deletes the first of `parts` that no process needs, and that the user's files, the web server or one of `sources` can give.
+/// Deletes a model that its swarm has left, or else the first of `parts` that no process needs, and that the user's files, the web server or one of `sources` can give.
 pub async fn make_room(node: &NodeOptions, parts: Vec<Part>, mut sources: Vec<Contact>) -> io::Result<Room> {
+    if let Some(folder) = on_disk(node, |it| it.delete_left_model(Duration::ZERO)).await? {
+        tracing::warn!("the disk is full; deleted {}, a model that its swarm has left", folder.display());
+        return Ok(Room::Made);
+    }
     let kept = parts.first().copied();
     for part in parts {
         let Some(spare) = on_disk(node, move |it| it.lock_spare(part).map(Arc::new)).await? else { continue };

@@ -66,6 +66,8 @@ pub struct Channel {
     /// Whether the other side's `Hello` has come, and named this node's model.
     trusted: bool,
     heard_hello: bool,
+    /// See [`Hello::reads_coded`].
+    reads_coded: bool,
     said_bye: bool,
     heard_bye: bool,
     /// Whether it ever carried a message.
@@ -117,6 +119,7 @@ impl Channel {
             kept: false,
             trusted: false,
             heard_hello: false,
+            reads_coded: false,
             said_bye: false,
             heard_bye: false,
             quiet_since: None,
@@ -212,6 +215,16 @@ impl Channel {
         self.source.wake();
     }
 
+    /// Has further rows coded if that `is_worthwhile`, and the other side can read them so.
+    pub(super) fn code_rows(&mut self, is_worthwhile: bool) {
+        self.outbox.codes = is_worthwhile && self.reads_coded;
+    }
+
+    /// See [`Outbox::take_coding_gain`].
+    pub(super) fn take_coding_gain(&mut self) -> f32 {
+        self.outbox.take_coding_gain()
+    }
+
     /// Sends a message, and says how many bytes its frame takes.
     pub(super) fn send(
         &mut self,
@@ -237,6 +250,13 @@ impl Channel {
         if !self.said_bye && self.outbox.is_flushed() {
             self.outbox.push(&Frame::Filler, None).expect("an empty outbox has room");
             self.write(edge);
+        }
+    }
+
+    /// Sends a frame that does not count as use. A channel that has no room for it is about to be dropped.
+    pub(super) fn tell(&mut self, frame: &Frame) {
+        if !self.said_bye && self.outbox.push(frame, None).is_ok() {
+            self.wake();
         }
     }
 
@@ -289,11 +309,13 @@ impl Channel {
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
             // The side that sought a link to a relayed peer need not be the one that dialed it.
             (Frame::Filler, true) => self.keep(),
-            (Frame::Heartbeat(_) | Frame::Unknown, true) => {}
+            (Frame::Heartbeat(_) | Frame::Removal(_) | Frame::Unknown, true) => {}
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
-            (Frame::Hello(_), false) if !self.heard_hello => self.heard_hello = true,
+            (Frame::Hello(hello), false) if !self.heard_hello => {
+                (self.heard_hello, self.reads_coded) = (true, hello.reads_coded)
+            }
             _ => return Poll::Ready(Err(invalid("a message without a hello that names our model"))),
         }
         Poll::Ready(Ok(Some(frame)))

@@ -9,16 +9,19 @@ use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
 use relay_protocol::{Address, NodeId, SourceIp};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Outbox, Wire, WireEvent};
 use crate::address::{circuit_relay, dialable, home_of, multiaddr, peer_id};
 use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
+use crate::transport::turns::{Urgency, with_place};
 
 /// The messages for one node, in order.
 pub(super) struct Dial {
     began: Instant,
     cause: Cause,
+    urgency: Urgency,
     early: Outbox,
     /// Those that came after the dial may have sent its last SYN, and where to dial again for them. Without this, a
     /// message sent just after a cut has healed could fail with a dial that was made during the cut.
@@ -35,6 +38,7 @@ struct Attempt {
     address: Address,
     /// `None` if it rests on a dial that Kademlia had begun.
     dial: Option<ConnectionId>,
+    urgency: watch::Sender<Urgency>,
 }
 
 impl Dial {
@@ -42,6 +46,7 @@ impl Dial {
         Dial {
             began: Instant::now(),
             cause,
+            urgency: Urgency::Search,
             early,
             late: None,
             is_late_dialed: false,
@@ -55,6 +60,11 @@ impl Dial {
         let is_ending = self.straight.len() == 1 && self.began.elapsed() >= LATE_IN_A_DIAL;
         is_ending && self.late.as_ref().is_none_or(|(next, _)| next == address)
             || self.straight.iter().any(|attempt| attempt.address == *address)
+    }
+
+    fn hasten(&mut self, urgency: Urgency) {
+        self.urgency = self.urgency.max(urgency);
+        self.straight.iter().for_each(|attempt| _ = attempt.urgency.send_replace(self.urgency));
     }
 
     /// Ever new addresses must not keep it from ending.
@@ -147,6 +157,13 @@ impl Wire {
         has_begun
     }
 
+    /// Raises the urgency of a client's dials to `node`, if it has any. Each begins as a search.
+    pub fn hasten(&mut self, node: NodeId, urgency: impl FnOnce() -> Urgency) {
+        if let Some(dial) = self.dialing.get_mut(&node) {
+            dial.hasten(urgency());
+        }
+    }
+
     pub fn waits_for(&self, node: NodeId) -> bool {
         self.dialing.contains_key(&node) || self.is_sought_beside(node)
     }
@@ -162,11 +179,12 @@ impl Wire {
         if self.dialing.get(&node).is_some_and(Dial::has_hope) {
             return self.dial_late_address(swarm, node);
         }
-        let Some(Dial { late, cause, .. }) = self.dialing.remove(&node) else { return false };
+        let Some(Dial { late, cause, urgency, .. }) = self.dialing.remove(&node) else { return false };
         self.events.push_back(WireEvent::Lost(node));
         let Some((address, late)) = late else { return false };
         let Some(attempt) = self.dial(swarm, node, &address, cause) else { return false };
         self.dialing.insert(node, Dial { straight: vec![attempt], ..Dial::new(late, cause) });
+        self.hasten(node, || urgency);
         true
     }
 
@@ -185,6 +203,7 @@ impl Wire {
         let (address, cause) = (address.clone(), *cause);
         let Some(attempt) = self.dial(swarm, node, &address, cause) else { return false };
         self.dialing.entry(node).and_modify(|dial| dial.straight.push(attempt));
+        self.hasten(node, || Urgency::Search);
         true
     }
 
@@ -216,7 +235,9 @@ impl Wire {
         cause: Cause,
     ) -> bool {
         let dial = DialOpts::peer_id(peer_id(node)).addresses(vec![multiaddr(socket)]);
-        self.dial_within_limit(swarm, dial.condition(PeerCondition::Always).build(), cause).is_ok()
+        let (dial, (_, urgency)) =
+            (dial.condition(PeerCondition::Always).build(), watch::channel(Urgency::Search));
+        self.dial_within_limit(swarm, dial, cause, urgency).is_ok()
     }
 
     /// `None` if `address` cannot be dialed. If Kademlia is dialing the node, its connection will do.
@@ -232,7 +253,8 @@ impl Wire {
         let dial =
             dial.condition(if is_first { PeerCondition::NotDialing } else { PeerCondition::Always }).build();
         let id = dial.connection_id();
-        let dial = match self.dial_within_limit(swarm, dial, cause) {
+        let urgency = watch::Sender::new(Urgency::Search);
+        let dial = match self.dial_within_limit(swarm, dial, cause, urgency.subscribe()) {
             Ok(()) => Some(id),
             Err(DialError::DialPeerConditionFalse(_)) => None,
             Err(_) => {
@@ -240,7 +262,7 @@ impl Wire {
                 return None;
             }
         };
-        Some(Attempt { address: address.clone(), dial })
+        Some(Attempt { address: address.clone(), dial, urgency })
     }
 
     fn dial_within_limit<B: NetworkBehaviour>(
@@ -248,11 +270,38 @@ impl Wire {
         swarm: &mut Swarm<B>,
         dial: DialOpts,
         cause: Cause,
+        urgency: watch::Receiver<Urgency>,
     ) -> Result<(), DialError> {
         let way = Way::Straight(dial.connection_id());
         if !self.dial_limit.admit(way, cause, Instant::now()) {
             return Err(DialError::Aborted);
         }
-        swarm.dial(dial).inspect_err(|_| self.dial_limit.on_ended(way))
+        let outcome =
+            if self.is_client { with_place(urgency, || swarm.dial(dial)) } else { swarm.dial(dial) };
+        outcome.inspect_err(|_| self.dial_limit.on_ended(way))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_protocol::{Message, Time};
+
+    use super::*;
+    use crate::transport::Descriptor;
+    use crate::wire::Hello;
+
+    // Known issue: journal/bugs/net-a-cut-before-the-first-answer.md
+    #[test]
+    #[should_panic(expected = "nothing watches")]
+    fn a_question_that_waited_for_its_dial_is_watched_for_silence() {
+        let mut wire =
+            Wire::new(Hello { model: None, listens: None, caller_port: None, reads_coded: false }, None);
+        let (node, connection) = (NodeId([1; 32]), ConnectionId::new_unchecked(1));
+        let mut dial = Dial::new(Outbox::default(), Cause::Own);
+        dial.push(None, Cause::Own, &Frame::Message(Message::Ping { stamp: 0, advert: None }), None).unwrap();
+        wire.dialing.insert(node, dial);
+        wire.on_connected(node, SourceIp(1), connection, true, "127.0.0.1:1".parse().ok());
+        wire.replace_silent(Time::ZERO, connection, Descriptor::default(), true);
+        assert!(wire.next_look().is_some(), "nothing watches the new connection");
     }
 }

@@ -12,8 +12,9 @@ use relay_protocol::{Kind, MAX_FRAME_BYTES, Message};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::coding;
 use super::dial_limit::Cause;
-use crate::Edge;
+use crate::{Edge, Removal};
 
 const PREFIX_BYTES: usize = 4;
 
@@ -34,6 +35,10 @@ pub enum Frame {
     Date(u64),
     /// Has no meaning, and only keeps TCP from idling. See [`KeepWarm`](crate::KeepWarm).
     Filler,
+    /// The founder has removed a member.
+    Removal(Box<Removal>),
+    /// The rest of its bytes are another frame, [made smaller](coding). That one is read in its place.
+    Coded,
     /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
     #[serde(skip)]
     Unknown,
@@ -49,6 +54,21 @@ impl Frame {
             _ => 0,
         }
     }
+
+    /// Whether it has rows that are more than token ids.
+    fn has_activations(&self) -> bool {
+        let Frame::Message(Message::Inputs { rows, .. } | Message::Outputs { rows, .. }) = self else {
+            return false;
+        };
+        rows.values.len() > rows.prefixes.len()
+    }
+
+    /// Its bytes, after room for their length.
+    fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(self.likely_bytes());
+        bytes.extend([0; PREFIX_BYTES]);
+        postcard::to_extend(self, bytes).map_err(io::Error::other)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +79,9 @@ pub struct Hello {
     pub listens: Option<SocketAddr>,
     /// From the side that was dialed: the port that the call came from.
     pub caller_port: Option<u16>,
+    /// It may be sent [`Frame::Coded`].
+    #[serde(default)]
+    pub reads_coded: bool,
 }
 
 /// A message's weight on the [`Edge`], and its kind.
@@ -75,6 +98,10 @@ pub struct Outbox {
     /// The memory that the frames take.
     pub(super) bytes: usize,
     unflushed: bool,
+    /// Whether rows are coded as they are pushed.
+    pub(super) codes: bool,
+    /// The bytes that have lately been pushed, before any coding and after.
+    pushed: [f32; 2],
 }
 
 impl Outbox {
@@ -84,10 +111,13 @@ impl Outbox {
     }
 
     pub(super) fn push_for(&mut self, cause: Cause, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
-        let mut bytes = Vec::with_capacity(frame.likely_bytes());
-        bytes.extend([0; PREFIX_BYTES]);
-        let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
-        let length = checked(bytes.len() - PREFIX_BYTES)?;
+        let mut bytes = frame.to_bytes()?;
+        self.pushed[0] += checked(bytes.len() - PREFIX_BYTES)? as f32;
+        if self.codes && frame.has_activations() {
+            bytes = coding::code(&bytes[PREFIX_BYTES..], Frame::Coded.to_bytes()?).unwrap_or(bytes);
+        }
+        let length = bytes.len() - PREFIX_BYTES;
+        self.pushed[1] += length as f32;
         bytes[..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         if !self.frames.is_empty() {
             // It will have to wait, perhaps with many more.
@@ -101,6 +131,13 @@ impl Outbox {
         let kind = if let Frame::Message(message) = frame { message.kind() } else { Kind::Control };
         self.frames.push_back((bytes, weight.map(|weight| (weight, kind)), cause));
         Ok(PREFIX_BYTES + length)
+    }
+
+    /// How many bytes of frames each byte that was lately sent has stood for. Each call halves the weight of those so far.
+    pub(super) fn take_coding_gain(&mut self) -> f32 {
+        let [before, after] = self.pushed.map(|bytes| bytes.max(1.0));
+        self.pushed = [before / 2.0, after / 2.0];
+        before / after
     }
 
     /// Frees a quarter or more, by dropping all the frames of those who have caused the most. It does nothing, and says so, if
@@ -234,9 +271,21 @@ impl Inbox {
 fn decode(bytes: &[u8]) -> io::Result<Option<(Frame, usize)>> {
     let Some((prefix, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
+    let mut frame = parse(body)?;
+    if let Frame::Coded = frame {
+        let restored = coding::restore(&body[1..]).ok_or_else(|| invalid("a malformed coded frame"))?;
+        frame = parse(&restored[..checked(restored.len())?])?;
+    }
+    if let Frame::Coded = frame {
+        return Err(invalid("a frame that is coded twice"));
+    }
+    Ok(Some((frame, PREFIX_BYTES + body.len())))
+}
+
+fn parse(body: &[u8]) -> io::Result<Frame> {
     let frame =
         relay_protocol::decode(body).map_err(|error| invalid(format!("a malformed frame ({error})")))?;
-    Ok(Some((frame.unwrap_or(Frame::Unknown), PREFIX_BYTES + body.len())))
+    Ok(frame.unwrap_or(Frame::Unknown))
 }
 
 /// An error that is the other side's fault.
@@ -277,7 +326,14 @@ mod tests {
     fn frames_survive_any_splitting_and_the_hello_goes_first() {
         let (mut outbox, mut bytes) = (Outbox::default(), Vec::new());
         outbox.push(&Frame::Bye, None).unwrap();
-        outbox.greet(&Hello { model: None, listens: "127.0.0.1:9".parse().ok(), caller_port: None }).unwrap();
+        outbox
+            .greet(&Hello {
+                model: None,
+                listens: "127.0.0.1:9".parse().ok(),
+                caller_port: None,
+                reads_coded: false,
+            })
+            .unwrap();
         assert!(outbox.poll_write(&mut Context::from_waker(Waker::noop()), &mut bytes, None).is_ready());
 
         for piece in 1..=bytes.len() {

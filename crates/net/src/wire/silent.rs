@@ -234,8 +234,10 @@ mod tests {
 
     #[test]
     fn two_peers_that_dial_beside_at_once_do_not_end_each_other_s_new_connection() {
-        let (mut wire, node) =
-            (Wire::new(Hello { model: None, listens: None, caller_port: None }, None), NodeId([1; 32]));
+        let (mut wire, node) = (
+            Wire::new(Hello { model: None, listens: None, caller_port: None, reads_coded: false }, None),
+            NodeId([1; 32]),
+        );
         let [old, theirs, ours] = [1, 2, 3].map(ConnectionId::new_unchecked);
         for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
             wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());

@@ -1,6 +1,8 @@
 //! A request for the activations of several boundaries, which takes one pass.
 //!
 //! Each hop records the boundaries that follow its own blocks, and sends them straight to the client.
+//!
+//! Only the recordings of the final route count. `journal/research.md` has the figures.
 
 use crate::client::shared::Shared;
 use crate::{Advert, GenerateError, Hooks, Request, Span};
@@ -26,27 +28,19 @@ impl Request {
         self.earlier_taps.iter().copied().filter(move |boundary| span.contains(boundary - 1))
     }
 
-    /// Refuses a request whose `chains` could all be found, but not with memory for its rows. Those may take half of what a peer has.
+    /// Refuses a request whose `holders` of each block could all be found, but not with memory for its rows. Those may take half of what a peer has.
     pub(super) fn fit_taps(
         &self,
         shared: &Shared,
-        chains: u32,
-        shared_blocks: &[Span],
+        holders: u32,
+        unverified: &[Span],
     ) -> Option<GenerateError> {
         let blocks = Span::new(0, self.tap.filter(|_| !self.earlier_taps.is_empty())?);
-        // A sole holder records for every chain.
-        let copies = |boundary: u16| {
-            if shared_blocks.iter().any(|it| it.contains(boundary - 1)) {
-                shared.copies_on_sole_holder(chains)
-            } else {
-                1
-            }
-        };
-        let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).map(copies).sum());
+        let needed = |span: Span| self.positions().saturating_mul(self.recorded(span).count() as u32);
         let membership = shared.discovery.membership();
         let fits = |peer| membership.advert(peer).is_some_and(|it| needed(it.span) <= it.cache_positions);
-        shared.most_room(blocks, chains as usize, shared_blocks, |_| true)?;
-        if shared.most_room(blocks, chains as usize, shared_blocks, fits).is_some() {
+        shared.most_room(blocks, holders as usize, unverified, |_| true)?;
+        if shared.most_room(blocks, holders as usize, unverified, fits).is_some() {
             return None;
         }
         let small = membership.holders(blocks).find(|it| !fits(it.contact.id))?;

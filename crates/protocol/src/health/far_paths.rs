@@ -3,6 +3,9 @@
 //! Where packets are lost, a TCP connection carries a fixed window in each round trip, however fast its links are. So a row
 //! takes some share of a round trip. A few peers [measure](super::PathProber) that share, and put it in their adverts.
 //! Without loss it is zero, and so is all that this module adds to a price.
+//!
+//! A client charges the median to each row that would cross between regions, so bulk stays at home. `journal/loss.md` has the
+//! figures.
 
 use std::time::Duration;
 

@@ -5,6 +5,9 @@
 //!
 //! A delay, as on poor Wi-Fi or a longer route, looks like a jam too. So the estimate rises quickly again, unless the link was surely given
 //! more than it carried. And a queue drains once the estimate has fallen, so lateness that stays level is no queue.
+//!
+//! The driver reports what each connection has had acknowledged, and the peer advertises the estimate. `journal/thin-links.md`
+//! has the figures.
 
 use std::time::Duration;
 

@@ -1,4 +1,6 @@
 //! How a large swarm divides itself, so that no node has to know it all.
+//!
+//! A swarm of over 1,024 peers splits by id into *shards*. Each is a whole swarm, with a few contacts in the others.
 
 use std::fmt;
 

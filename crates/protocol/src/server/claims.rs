@@ -94,7 +94,7 @@ impl Server {
             if self.table.store().has_too_many_rows() {
                 self.free_rows(now, victim, span);
             } else {
-                self.evict(now, victim, Refusal::Full(span));
+                self.evict(now, self.or_spare_work(victim, span), Refusal::Full(span));
             }
         }
     }

@@ -1,4 +1,11 @@
 //! For how long a replica is kept on its client's word, and its standing in the KV store as that word grows old.
+//!
+//! A replica *stalls* after 5 s without inputs, or longer on a slow peer, or less if it has never had any. It then keeps what
+//! it has. If it was answering, only repairs and running sessions may take the room for its growth: for 130 s from its last
+//! inputs, or 30 s if it expires. Inputs make it active again.
+//!
+//! It *expires* after 30 s without a spec, or 5 s after its client's connection broke. It then stays until its room is needed,
+//! and must be admitted again to become active.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -170,6 +177,7 @@ mod tests {
         max_queue_ms: 0.0,
         tokens_per_trip: 1.0,
         owed_rows: 0,
+        is_spare: false,
     };
 
     fn standing(lease: &Lease, after: Duration) -> Standing {

@@ -2,6 +2,9 @@
 //!
 //! *Steady* streams recur with every token: steps, and the rows that keep copies current. The rest is bulk, which is either waited for
 //! or *owed*: the backlogs of copies and migrations. Nobody waits for those, so no queue shows when they starve.
+//!
+//! A background reader that lacks 16 to 32 rows of a decoding replica is served before all bulk. Any chain but a failover's
+//! pays a toll for a busy or indebted link, and so does a draft. `journal/uplink-budget.md` has the figures.
 
 use std::time::Duration;
 

@@ -39,6 +39,9 @@ pub struct Demand {
     pub max_queue_ms: f32,
     /// The rows that the next hop of a repair lacks, and is about to ask this replica for.
     pub owed_rows: u32,
+    /// It asks only for room that others leave. It is left off the wire unless it is set, which only the last field can be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_spare: bool,
 }
 
 /// Why a peer does not have a replica.
@@ -112,7 +115,7 @@ impl Demand {
         self.rank >> 32 > 0
     }
 
-    /// Whether another chain of the session needs as much room, on another holder if there is one: the last bit of its rank says so.
+    /// Whether the session's hop and its witness each need this room, on two holders: the last bit of its rank says so.
     pub(crate) fn is_verified(&self) -> bool {
         self.rank & 1 == 1
     }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 /// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
-/// handshake between continents.
+/// handshake between continents. On real sockets, one that connects late has as long again from then.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A dial that is this old may have sent its last SYN. Messages that join it later get a new dial if it fails.

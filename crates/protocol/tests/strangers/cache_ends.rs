@@ -108,16 +108,30 @@ fn ask_with_a_leaver(peers: &[(Span, u32)], request: Request, after: u32) -> Out
 #[test]
 fn an_answer_that_outgrows_the_holders_that_are_left_is_soon_told_their_limit() {
     let unverified = (&[(ALL, 256), (ALL, 512)][..], Verify::Off, ALL);
-    let cached_twice =
-        (&[(BACK, 512), (BACK, 512), (FRONT, 512), (FRONT, 512)][..], Verify::WherePossible, BACK);
-    for (peers, verify, blocks) in [unverified, cached_twice] {
+    let verified =
+        (&[(BACK, 512), (BACK, 512), (BACK, 256), (FRONT, 512), (FRONT, 512)][..], Verify::Always, BACK);
+    // The tokens that wait for a witness need room too.
+    for ((peers, verify, blocks), held) in [(unverified, 0), (verified, 31)] {
         for request in [unlimited(20), request(20, 400)] {
             let outcome = ask_with_a_leaver(peers, request.verifying(verify), 300);
-            let error =
-                GenerateError::TooLarge { positions: 20 + outcome.tokens, most_positions: 256, blocks };
+            let error = GenerateError::TooLarge {
+                positions: 20 + outcome.tokens + held,
+                most_positions: 256,
+                blocks,
+            };
             assert_eq!(outcome.error, Some(error));
             assert!(outcome.longest_wait < Duration::from_secs(15), "{:?}", outcome.longest_wait);
         }
+    }
+}
+
+#[test]
+fn an_answer_that_has_lost_its_second_holder_may_fill_the_cache_of_the_first() {
+    let peers = [(BACK, 512), (BACK, 512), (FRONT, 512), (FRONT, 512)];
+    for (request, tokens) in [(unlimited(20), 493), (request(20, 400), 400)] {
+        let outcome = ask_with_a_leaver(&peers, request.verifying(Verify::WherePossible), 300);
+        assert_eq!((outcome.tokens, outcome.error), (tokens, None));
+        assert!(outcome.longest_wait < Duration::from_secs(10), "{:?}", outcome.longest_wait);
     }
 }
 
@@ -140,8 +154,9 @@ fn an_answer_goes_on_to_the_end_of_a_larger_holder_that_has_joined() {
 #[test]
 fn neither_drafts_nor_a_ring_run_past_the_end_of_a_cache() {
     let plain = (&[(FRONT, 256), (BACK, 256)][..], Verify::Off);
-    let cached_twice = (&[(FRONT, 512), (BACK, 512), (BACK, 512)][..], Verify::WherePossible);
-    for (peers, verify) in [plain, cached_twice] {
+    let sole = (&[(FRONT, 256), (BACK, 512), (BACK, 512)][..], Verify::WherePossible);
+    let witnessed = (&[(FRONT, 512), (FRONT, 256), (BACK, 512), (BACK, 512)][..], Verify::WherePossible);
+    for (peers, verify) in [plain, sole, witnessed] {
         for (prompt, is_drafted) in (20..26).flat_map(|prompt| [(prompt, false), (prompt, true)]) {
             let mut swarm = sized(peers);
             // The ring gets ahead of a client that is slow to pick tokens.
@@ -180,13 +195,13 @@ fn a_recording_that_only_a_lost_holder_had_memory_for_is_too_large() {
 }
 
 #[test]
-fn a_sole_holder_needs_memory_for_the_recordings_of_both_chains() {
-    let mut swarm = sized(&[(FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
-    let outcome = ask(&mut swarm, all_boundaries(200).verifying(Verify::WherePossible));
-    assert_eq!(
-        outcome.error,
-        Some(GenerateError::TooLarge { positions: 1600, most_positions: 1024, blocks: FRONT })
-    );
+fn a_sole_holder_needs_memory_for_its_recordings_once() {
+    let errors = [256, 257].map(|prompt| {
+        let mut swarm = sized(&[(FRONT, 1024), (BACK, 1024), (BACK, 1024)]);
+        ask(&mut swarm, all_boundaries(prompt).verifying(Verify::WherePossible)).error
+    });
+    let too_large = GenerateError::TooLarge { positions: 1028, most_positions: 1024, blocks: FRONT };
+    assert_eq!(errors, [None, Some(too_large)]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A verified session starts from an earlier one's KV cache, but never from one that a liar could have made alone.
+//! A verified session starts from an earlier one's KV cache, and finds out if a liar has had a part in that.
 
 use relay_protocol::*;
 
@@ -42,13 +42,16 @@ fn what_a_liar_has_computed_unconfirmed_changes_no_token_of_a_verified_follow_up
         for second in [Verify::WherePossible, Verify::Always] {
             for others in [&[BACK][..], &[BACK, BACK]] {
                 let mut swarm = with_liar(others, FRONT);
-                let misled = ask(&mut swarm, opening(first), &[FORGES]);
+                swarm.peers.last_mut().unwrap().is_faulty = true;
+                let misled = ask(&mut swarm, opening(first), &[]);
+                swarm.peers.last_mut().unwrap().is_faulty = false;
                 assert!(!misled.is_right && misled.results.len() == 11, "{misled:?}");
                 join(&mut swarm, node(20), FRONT);
                 join(&mut swarm, node(21), BACK);
                 let answer = ask(&mut swarm, follow_up(&opening(first), &misled, second), &[]);
                 answer.is_right_but_for(&[]);
-                assert_eq!((answer.cached, answer.heirs.len()), (0, 0));
+                assert_eq!(answer.cached, 0);
+                assert!(!answer.heirs.is_empty(), "the spoilt KV caches had no chance");
             }
         }
     }
@@ -65,7 +68,7 @@ fn a_peer_that_begins_to_lie_in_a_follow_up_changes_no_token() {
 
 /// The route's last hop keeps rows from a first hop that has since been replaced. That peer is all that is left for the witness.
 #[test]
-fn a_peer_that_has_had_a_part_in_one_chain_s_prefix_does_not_join_the_other() {
+fn a_peer_that_has_had_a_part_in_the_route_s_prefix_may_be_the_witness_of_a_follow_up() {
     let (mut swarm, request) = (honest(&[FRONT, FRONT, FRONT, BACK, BACK]), opening(Verify::Always));
     let mut replaced = None;
     let first = ask_while(&mut swarm, request.clone(), &[], |_, results, it| {
@@ -78,5 +81,20 @@ fn a_peer_that_has_had_a_part_in_one_chain_s_prefix_does_not_join_the_other() {
     let second =
         ask_while(&mut swarm, follow_up(&request, &first, Verify::Always), &[], |_, _, it| it.to != witness);
     second.is_right_but_for(&[]);
-    assert!(second.heirs.is_empty(), "both chains must start anew: {second:?}");
+    let [route, witnesses] = second.chains.last_chunk().unwrap();
+    assert!(route[0].0 != witnesses[0].0 && [route[0].0, witnesses[0].0].contains(&replaced.unwrap()));
+}
+
+/// The last hop's KV cache is made of its false rows.
+#[test]
+fn if_it_has_lied_in_that_prefix_it_changes_no_token_as_a_hop_or_as_a_witness() {
+    for lies in [&[][..], &[Lie::DeniesItsOutputs]] {
+        let mut swarm = with_liar(&[BACK, BACK], FRONT);
+        let misled = ask(&mut swarm, opening(Verify::Off), &[FORGES]);
+        assert!(!misled.is_right);
+        [20, 21].into_iter().for_each(|number| join(&mut swarm, node(number), FRONT));
+        let answer = ask(&mut swarm, follow_up(&opening(Verify::Off), &misled, Verify::Always), lies);
+        answer.is_right_but_for(&[]);
+        assert!(answer.heirs.iter().any(|id| answer.replicas[id].0 == LIAR), "the liar had no chance");
+    }
 }

@@ -174,7 +174,7 @@ fn a_dispute_before_the_first_token_that_nobody_can_decide_comes_to_an_end() {
         match swarm.next() {
             Seen::Message(envelope) => swarm.deliver(envelope),
             Seen::Event(SessionEvent::Failed(error)) => {
-                return assert_eq!(error, GenerateError::Contradiction { boundary: 8 });
+                return assert_eq!(error, GenerateError::Contradiction { boundary: 4 });
             }
             _ => {}
         }

@@ -51,10 +51,14 @@ fn it_does_so_in_time_however_the_other_goes_and_whenever_it_outgrows_the_small_
         &[(ALL, 4096), (ALL, 4096), (ALL, 128)][..],
         &[(BACK, 4096), (BACK, 4096), (BACK, 128), (FRONT, 4096), (FRONT, 4096)],
     ];
-    let cases = [(300, 5, false), (300, 5, true), (300, 0, false), (100, 5, false), (100, 5, true)];
-    for (peers, (prompt, from, is_polite)) in worlds.into_iter().flat_map(|it| cases.map(|case| (it, case))) {
+    let long = [(300, 5, false), (300, 5, true), (300, 0, false), (100, 5, false), (100, 5, true)];
+    let cases =
+        Vec::from_iter(long.map(|it| (it, 60)).into_iter().chain([false, true].map(|it| ((20, 5, it), 140))));
+    for (peers, &((prompt, from, is_polite), tokens)) in
+        worlds.into_iter().flat_map(|it| cases.iter().map(move |case| (it, case)))
+    {
         let (mut swarm, mut has_left) = (sized(peers), false);
-        let (request, mut last) = (request(prompt, 60).verifying(Verify::WherePossible), (0, swarm.now));
+        let (request, mut last) = (request(prompt, tokens).verifying(Verify::WherePossible), (0, swarm.now));
         let case = format!("{} peers, {prompt} tokens, from {from}, polite: {is_polite}", peers.len());
         let answer = ask_while(&mut swarm, request, &[], |swarm, results, it| {
             if results >= from && !std::mem::replace(&mut has_left, true) && is_polite {
@@ -65,6 +69,24 @@ fn it_does_so_in_time_however_the_other_goes_and_whenever_it_outgrows_the_small_
             !has_left || ![it.from, it.to].contains(&node(11))
         });
         assert!(answer.is_right, "{case}: {:?}", answer.results.last());
-        assert!(answer.unverified[0].0 + prompt > 128, "{case}: the small holder could have checked it");
+        // The session has outgrown it once the tokens that wait for it do, which are 31 at most.
+        assert!(answer.unverified[0].0 + prompt + 31 > 128, "{case}: the small holder could have checked it");
     }
+}
+
+#[test]
+fn an_answer_whose_honest_holder_dies_in_a_dispute_ends_for_lack_of_a_holder() {
+    let (request, mut dies_at) = (request(40, 200).verifying(Verify::WherePossible), None);
+    let answer = ask_while(&mut with_liar(&[ALL], ALL), request.clone(), &[], |swarm, results, it| {
+        swarm.peers[1].is_faulty = results >= 5;
+        let is_dead = results >= 5 && swarm.now >= *dies_at.get_or_insert(swarm.now + Duration::from_secs(5));
+        !is_dead || ![it.from, it.to].contains(&node(10))
+    });
+    let (end, tokens) = answer.results.split_last().unwrap();
+    assert!(answer.unverified.is_empty() && Vec::from(right_results(&request)).starts_with(tokens));
+    assert_eq!(
+        end,
+        &SessionEvent::Failed(GenerateError::NoWitness { blocks: ALL }),
+        "it doubts verified tokens"
+    );
 }

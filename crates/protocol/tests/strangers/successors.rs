@@ -42,35 +42,20 @@ fn joined_by(caches: &[u32], mut passes: impl FnMut(&mut Swarm, Duration, &Envel
 
 #[test]
 fn a_short_pause_of_a_sole_holder_sends_no_answer_to_a_holder_that_is_too_small_for_it() {
-    let answer = joined_by(&[1024], |_, since, it| {
+    let answer = joined_by(&[640], |_, since, it| {
         since > Duration::from_secs(3) || ![it.from, it.to].contains(&FIRST)
     });
     assert!(answer.chains.iter().flatten().all(|hop| hop.0 != node(20)));
 }
 
 #[test]
-fn two_successors_share_an_answer_that_neither_can_cache_twice() {
+fn a_successor_takes_over_an_answer_that_it_can_cache_only_once() {
     let mut has_left = false;
     joined_by(&[1024, 1024], |swarm, _, it| {
         if !std::mem::replace(&mut has_left, true) {
             farewell(swarm, 2);
         }
         ![it.from, it.to].contains(&FIRST)
-    });
-}
-
-#[test]
-fn a_chain_that_its_sole_holder_has_no_more_room_for_turns_to_a_holder_that_has_joined() {
-    let mut kept = None;
-    joined_by(&[4096], |swarm, _, it| match &it.message {
-        Message::Close { id, .. } if kept == Some(*id) => kept.take().is_some(),
-        Message::Outputs { from: id, .. } if it.from == FIRST => *kept.get_or_insert(*id) == *id,
-        Message::Status(status) if it.from == FIRST && *kept.get_or_insert(status.id) != status.id => {
-            let message = Message::Refused { id: status.id, reason: Refusal::Full(BACK), load: status.load };
-            swarm.deliver(Envelope { message, ..*it });
-            false
-        }
-        _ => true,
     });
 }
 
@@ -90,10 +75,10 @@ fn visited(cache: u32, mut passes: impl FnMut(&mut Swarm, Duration, &Envelope) -
 }
 
 #[test]
-fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_both_its_chains() {
+fn a_sole_holder_that_has_room_for_the_rest_of_an_answer_keeps_it() {
     let answer = visited(2048, |_, _, it| {
-        let is_recruited = it.to == LIAR && it.opening().is_some_and(|spec| spec.role == Role::Active);
-        assert!(!is_recruited, "a needless recruit");
+        let is_called = it.to == LIAR && it.opening().is_some_and(|spec| spec.role == Role::Active);
+        assert!(!is_called, "the visitor is called on for nothing");
         true
     });
     assert!(answer.is_right, "{:?}", answer.results.last());
@@ -109,7 +94,7 @@ fn is_contradicted(answer: &Answer, request: &Request) {
 }
 
 #[test]
-fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it() {
+fn a_faulty_visitor_has_no_part_in_an_answer_whose_sole_holder_is_merely_full() {
     let answer = visited(1664, |swarm, _, it| match &it.message {
         Message::Status(status) if it.from == FIRST => {
             let mut status = status.clone();
@@ -119,7 +104,8 @@ fn a_holder_that_is_wanted_only_for_its_room_and_contradicts_the_answer_ends_it(
         }
         _ => true,
     });
-    is_contradicted(&answer, &request(600, 200));
+    assert!(answer.is_right, "{:?}", answer.results.last());
+    assert!(answer.chains.iter().flatten().all(|hop| hop.0 != LIAR));
 }
 
 #[test]
@@ -135,27 +121,17 @@ fn an_heir_that_contradicts_the_answer_ends_it_soon() {
 }
 
 #[test]
-fn an_answer_that_has_turned_to_a_faulty_holder_for_room_does_not_end_normally_when_that_leaves() {
-    let (mut kept, mut has_left) = (None, false);
-    let answer = visited(4096, |swarm, since, it| match &it.message {
-        _ if since > Duration::from_secs(12) => {
-            if !std::mem::replace(&mut has_left, true) {
-                farewell(swarm, 3);
-            }
-            true
+fn an_answer_that_has_turned_to_a_faulty_holder_does_not_end_normally_when_that_leaves() {
+    let mut has_left = false;
+    let answer = visited(4096, |swarm, since, it| {
+        let has_spoken = it.from == LIAR && matches!(it.message, Message::Receipts { .. });
+        if has_spoken && !std::mem::replace(&mut has_left, true) {
+            farewell(swarm, 3);
         }
-        // It is slow, so that the answer turns to it before it has shown its fault.
-        Message::Outputs { .. } if it.from == LIAR => since > Duration::from_secs(3),
-        Message::Outputs { from: id, .. } if it.from == FIRST => *kept.get_or_insert(*id) == *id,
-        Message::Status(status) if it.from == FIRST && *kept.get_or_insert(status.id) != status.id => {
-            let message = Message::Refused { id: status.id, reason: Refusal::Full(BACK), load: status.load };
-            swarm.deliver(Envelope { message, ..*it });
-            false
-        }
-        _ => true,
+        since > Duration::from_secs(3) || ![it.from, it.to].contains(&FIRST)
     });
     is_contradicted(&answer, &request(600, 200));
-    assert!(answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "the faulty holder had no chance");
+    assert!(has_left && answer.chains.iter().flatten().any(|hop| hop.0 == LIAR), "it had no chance");
 }
 
 #[test]

@@ -178,13 +178,17 @@ fn a_holder_that_is_back_is_a_witness_again_and_the_survivor_s_later_lies_change
 }
 
 #[test]
-fn an_answer_that_the_survivor_cannot_cache_twice_goes_on_when_the_other_holder_is_back() {
-    for (prompt, falls_back) in [(480, true), (560, false)] {
+fn an_answer_that_the_survivor_can_cache_only_once_goes_on_with_it() {
+    for prompt in [480, 560] {
         let mut swarm = sized(&[(FRONT, 1024), (FRONT, 1024), (BACK, 768), (BACK, 768)]);
         let answer =
             with_an_outage(&mut swarm, request(prompt, 200).verifying(Verify::WherePossible), usize::MAX);
         assert!(answer.is_right, "{:?}", answer.results.last());
-        assert_eq!(!answer.unverified.is_empty(), falls_back);
+        assert!(
+            matches!(&answer.unverified[..], [(_, told)] if told[..] == [FRONT]),
+            "{:?}",
+            answer.unverified
+        );
     }
 }
 
@@ -212,16 +216,11 @@ fn a_holder_that_is_away_when_a_request_comes_neither_cuts_it_short_nor_makes_it
 }
 
 #[test]
-fn a_nan_from_both_chains_keeps_neither_holder_from_surviving() {
+fn a_nan_from_a_hop_and_its_witness_keeps_neither_holder_from_surviving() {
     let mut swarm = honest(&[ALL, ALL]);
-    let mut overflow = Liar::new(vec![(Lie::SendsNan(Readers::Client), 0, 1.0)], 0);
-    let first = ask_while(&mut swarm, by_default(), &[], |swarm, _, it| {
-        let from = if it.from == CLIENT { CLIENT } else { LIAR };
-        for changed in overflow.meddle(0, Envelope { from, to: it.to, message: it.message.clone() }) {
-            swarm.deliver(Envelope { from: it.from, ..changed });
-        }
-        false
-    });
+    swarm.peers.iter_mut().for_each(|bench| bench.nan_from = Some(0));
+    let first = ask(&mut swarm, by_default(), &[]);
+    swarm.peers.iter_mut().for_each(|bench| bench.nan_from = None);
     assert_eq!(first.error(), Some(&relay_model::NotFinite.into()));
     let due = after(&swarm, 10);
     ask_while(&mut swarm, by_default(), &[], |_, _, it| !involves(it, node(11))).is_right_but_for(&[ALL]);

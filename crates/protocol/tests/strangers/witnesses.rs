@@ -52,9 +52,7 @@ fn a_witness_does_not_put_off_a_step_that_its_client_asks_after() {
 fn answer(is_drafted: bool, mut arrives: impl FnMut(&Envelope) -> bool) {
     let spans = [Span::new(0, 4), Span::new(4, 8)].repeat(3);
     let peers = Vec::from_iter((10..).zip(spans).map(|(number, span)| Bench::holding(node(number), span)));
-    let strategy = Strategy { witnesses: true, ..Strategy::default() };
-    let config = NodeConfig { strategy, ..node_config(CLIENT, vec![contact(peers[0].id())]) };
-    let mut swarm = Swarm::computing(config, MODEL.clone(), peers);
+    let mut swarm = Swarm::new(peers);
     swarm.latency = Duration::from_millis(20);
     swarm.gossip(Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone())));
     let request = Request { is_drafted, verified: true, ..request(10, 60) };

@@ -26,6 +26,14 @@ fn an_unknown_message_is_skipped_but_a_known_one_must_be_whole() {
 }
 
 #[test]
+fn a_demand_says_that_it_is_spare_only_if_it_is() {
+    let spare = samples::spec().demand;
+    let usual = Demand { is_spare: false, ..spare };
+    assert_eq!([&encode(&usual)[1..], &[1]].concat(), encode(&spare)[1..]);
+    assert_eq!(postcard::from_bytes(&encode(&usual)), Ok(usual));
+}
+
+#[test]
 fn a_record_may_have_further_fields_wherever_it_stands() {
     fn grows<T: Serialize + DeserializeOwned + PartialEq + Debug>(record: T) {
         let fields: Vec<u8> = postcard::from_bytes(&encode(&record)).unwrap();

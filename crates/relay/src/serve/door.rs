@@ -2,10 +2,10 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use relay_net::{NodeOptions, Peer, PeerOptions};
+use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::Contact;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::REVIEW_EVERY;
 use crate::lan::mdns::Beacon;
 use crate::lan::port_mapping::Mapping;
+use crate::members::keep_way_in;
 use crate::output::{Event, Output};
 use crate::swarm::Invitation;
 
@@ -109,6 +110,7 @@ impl Door {
         &self,
         node: &NodeOptions,
         peer: &Peer,
+        key_file: Option<PathBuf>,
         output: Output,
     ) -> impl Future<Output = io::Result<()>> + use<> {
         let (node, monitor, inside) = (node.clone(), peer.monitor(), self.inside.subscribe());
@@ -117,11 +119,16 @@ impl Door {
             while is_host && let Some(report) = monitor.report().await {
                 let host = &report.advert.contact;
                 if *host != told && host.address.0.parse::<SocketAddr>().is_ok() {
-                    output.note(format_args!(
-                        "this invitation names the peer's new address, {}:",
-                        host.address.0
-                    ));
-                    show(&invitation_to(&node, host, *inside.borrow()), output)?;
+                    let invitation = invitation_to(&node, host, *inside.borrow());
+                    if node.key.and_then(SwarmKey::members).is_some() {
+                        keep_way_in(&invitation, &node, key_file.as_deref(), output);
+                    } else {
+                        output.note(format_args!(
+                            "this invitation names the peer's new address, {}:",
+                            host.address.0
+                        ));
+                        show(&invitation, output)?;
+                    }
                     told = host.clone();
                 }
                 sleep(REVIEW_EVERY).await;
@@ -137,7 +144,7 @@ fn invitation_to(node: &NodeOptions, host: &Contact, inside: Option<SocketAddr>)
 }
 
 fn show(invitation: &Invitation, output: Output) -> io::Result<()> {
-    output.event(&Event::Invitation { invitation: invitation.to_string() })?;
+    output.event(&Event::Invitation { invitation: invitation.to_string(), member: None })?;
     output.text(format_args!("\n  {invitation}\n\n"))
 }
 
@@ -165,17 +172,20 @@ pub fn invite(invitation: &Invitation, key_file: Option<&Path>, output: Output) 
 }
 
 /// Says whether others can dial a peer that has started. One that they cannot is told when it has a relay.
-pub fn tell_reach(peer: &Peer, was_dialed: bool, seeks_address: bool, output: Output) {
+pub fn tell_reach(peer: &Peer, door: &Door, was_dialed: bool, seeks_address: bool, output: Output) {
     let Ok(socket) = peer.address().0.address.0.parse::<SocketAddr>() else { return };
+    let ask = if door.to_forward.is_some() { "" } else { "give --port-mapping, or " };
     match socket {
         _ if peer.join_address() != peer.address() => {}
         _ if socket.ip().is_loopback() && seeks_address => {
-            output.warn("this machine is on no network yet; the peer will announce the first address that it gets");
+            output.warn(
+                "this machine is on no network yet; the peer will announce the first address that it gets",
+            );
         }
         _ if socket.ip().is_loopback() => {}
         _ if was_dialed => output.note(format_args!("others can dial this machine directly, at {socket}")),
         SocketAddr::V4(local) if local.ip().is_private() => output.note(format_args!(
-            "only this network can dial {socket}; for friends elsewhere, give --port-mapping, or forward that \
+            "only this network can dial {socket}; for friends elsewhere, {ask}forward that \
              port on your router and give its outside address to --announce"
         )),
         _ => output.note(format_args!("others are told to dial {socket}, which nobody has tried yet")),

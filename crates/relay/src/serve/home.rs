@@ -22,10 +22,11 @@ pub struct Home {
 }
 
 impl Home {
-    /// Gives `swarm` its key, if that is a founder's own. `dir` is `--data`, and `invites` is `--invite`.
+    /// Gives `swarm` its key, if that is a founder's own. `dir` is `--data`, `invites` is `--invite`, and `has_members` is `--members`.
     pub fn open(
         dir: Option<&Path>,
         invites: bool,
+        has_members: bool,
         swarm: &mut Swarm,
         output: Output,
     ) -> anyhow::Result<Home> {
@@ -72,7 +73,7 @@ impl Home {
             }
             home.founds_by_invitation = !home.memory.has_joined(&label);
             if swarm.key.is_none() && (home.founds_by_invitation || has_key) {
-                let (key, file) = founder::key(data.dir(), &label, output)?;
+                let (key, file) = founder::key(data.dir(), &label, has_members, output)?;
                 keys::admit(key, Source::Founder(&file), dir)?;
                 (swarm.key, swarm.key_file, swarm.is_own_key) = (Some(key), Some(file.clone()), true);
                 home.key_file = Some(file);

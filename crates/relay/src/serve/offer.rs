@@ -7,38 +7,41 @@ use relay_model::{Model, ModelError, Speed};
 use relay_net::PeerOptions;
 use relay_protocol::{Cost, Holding};
 
-use super::budget::{device_memory, length, memory};
+use super::budget::{Budget, Division, length};
 use crate::output::{Event, Output, count};
 
 pub struct Offer {
     span: u16,
+    division: Division,
     cache_positions: u32,
-    /// Of the GPUs, if it has any.
+    /// Of the GPUs, if they hold all.
     memory_bytes: u64,
     device: String,
     measured: Cost,
 }
 
 impl Offer {
-    pub fn of(options: &PeerOptions) -> Offer {
-        let (PeerOptions { holding, cache_positions, measured, .. }, model) = (options, &options.node.model);
-        let (footprint, blocks) = (model.footprint(), model.info().blocks);
-        let memory_bytes = match model.device() {
-            Some(device) => device_memory(&device.memory(), &footprint, length(*holding), *cache_positions),
-            None => memory(&footprint, blocks, *holding, *cache_positions),
-        };
-        let device = model.device_name().into();
+    pub fn of(options: &PeerOptions, budget: &Budget) -> Offer {
+        let PeerOptions { holding, cache_positions, measured, .. } = *options;
         Offer {
-            span: length(*holding),
-            cache_positions: *cache_positions,
-            memory_bytes,
-            device,
-            measured: *measured,
+            span: length(holding),
+            division: budget.divide(holding, cache_positions),
+            cache_positions,
+            memory_bytes: budget.taken(holding, cache_positions),
+            device: options.node.model.device_name().into(),
+            measured,
         }
     }
 
     pub fn tell(self, output: Output) -> io::Result<()> {
-        let Offer { span, cache_positions, memory_bytes, device, measured } = self;
+        let Offer {
+            span,
+            division: Division { split, on_cpu, .. },
+            cache_positions,
+            memory_bytes,
+            device,
+            measured,
+        } = self;
         if span == 0 {
             return Ok(());
         }
@@ -49,6 +52,12 @@ impl Offer {
             ByteSize(memory_bytes).display().si(),
             measured.step_ms + measured.position_ms,
         ));
+        if split > 0 {
+            output.note(format_args!("the experts of {split} of them stay in this machine's memory"));
+        }
+        if on_cpu > 0 {
+            output.note(format_args!("the CPU computes {on_cpu} of them, for which {device} has no room"));
+        }
         output.event(&Event::Offer { span, cache_positions, memory_bytes, device, measured })
     }
 }

@@ -45,9 +45,6 @@ pub struct SwarmFlags {
     /// Learn of peers from the DHT alone, where joins and failures show later
     #[arg(long, env = "RELAY_NO_GOSSIP", value_parser = BoolishValueParser::new())]
     no_gossip: bool,
-    /// Verify with one chain and its witnesses, which is still being measured
-    #[arg(long, env = "RELAY_WITNESSES", hide = true, value_parser = BoolishValueParser::new())]
-    witnesses: bool,
     #[command(flatten)]
     private: Private,
 }
@@ -81,7 +78,6 @@ impl Invited {
             model: None,
             weights: self.flags.weights.clone(),
             no_gossip: self.flags.no_gossip,
-            witnesses: self.flags.witnesses,
             private: Private { swarm_key: None },
         };
         flags.resolve(output).await
@@ -117,7 +113,7 @@ impl SwarmFlags {
             key_file: None,
             is_own_key: false,
             weights,
-            strategy: Strategy { gossip: !self.no_gossip, witnesses: self.witnesses, ..Strategy::default() },
+            strategy: Strategy { gossip: !self.no_gossip, ..Strategy::default() },
             search_time: Default::default(),
         };
         for way in first.iter().chain(&self.join) {

@@ -11,6 +11,7 @@ use relay_model::ModelInfo;
 use relay_net::{Identity, SwarmKey};
 
 use super::keys::{Record, hash_in};
+use super::member_list::MemberList;
 use super::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 use crate::failure::BadInput;
 use crate::flags::cache_dir;
@@ -97,12 +98,13 @@ pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
 
 /// The key that [`key`] would find, if it would make none.
 pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
+    SwarmKey::load(&kept_key_file(folder, model)?).ok()
+}
+
+pub fn kept_key_file(folder: &Path, model: &Label) -> Option<PathBuf> {
     let is_first = || folder.join(OWNER_FILE).is_file() && owner(folder).is_ok_and(|owner| owner == *model);
     let later = Some(later_file(folder, model)).filter(|file| exists(file));
-    SwarmKey::load(
-        &later.or_else(|| is_first().then(|| folder.join(KEY_FILE))).filter(|file| file.is_file())?,
-    )
-    .ok()
+    later.or_else(|| is_first().then(|| folder.join(KEY_FILE))).filter(|file| file.is_file())
 }
 
 /// What `folder` tells of the keys that it has kept as a founder's, with their hashes.
@@ -143,7 +145,13 @@ fn is_later(file: &Path) -> bool {
 }
 
 /// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
-pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(SwarmKey, PathBuf)> {
+/// A new one is for a swarm that `has_members`, or else for all to share.
+pub fn key(
+    folder: &Path,
+    model: &Label,
+    has_members: bool,
+    output: Output,
+) -> anyhow::Result<(SwarmKey, PathBuf)> {
     let (first, later) = (folder.join(KEY_FILE), later_file(folder, model));
     // A note without its key stays too, since it may be another program's file.
     if !exists(&later) && !exists(&folder.join(OWNER_FILE)) {
@@ -152,7 +160,7 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
     let is_first = !exists(&later) && owns_first_key(folder, model)?;
     let file = if is_first { first } else { later };
     if !exists(&file) {
-        let key = SwarmKey::create(&file)?;
+        let key = if has_members { found_with_members(&file)? } else { SwarmKey::create(&file)? };
         output.note(format_args!("this is a new swarm, whose key is kept in {}", file.display()));
         return Ok((key, file));
     }
@@ -161,8 +169,23 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
         file.display()
     );
     let key = SwarmKey::load(&file).map_err(|_| BadInput(advice))?;
+    if has_members && key.members().is_none() {
+        bail!(BadInput(format!(
+            "all in this swarm share one key; to give each an invitation of their own in its place, delete {} and \
+             start again with --members",
+            file.display()
+        )));
+    }
     key.add_check(&file);
     Ok((key, file))
+}
+
+/// The list comes first, since a key without one has lost it.
+fn found_with_members(key_file: &Path) -> anyhow::Result<SwarmKey> {
+    let key = SwarmKey::for_founder();
+    let list = MemberList::beside(key_file, key);
+    MemberList::default().write(&list).with_context(|| format!("cannot write {}", list.display()))?;
+    Ok(key.save(key_file)?)
 }
 
 /// A broken link counts.

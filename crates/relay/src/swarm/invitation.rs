@@ -1,6 +1,6 @@
 //! One word that holds all that a friend needs to join a swarm.
 //!
-//! It is `relay1`, and then in base 32 its contents and four bytes of their hash. Letters and digits alone survive
+//! It is `relay1`, or `relay2` for one member, and then in base 32 its contents and four bytes of their hash. Letters and digits alone survive
 //! a chat's formatting, and a double click selects them all.
 
 use std::fmt;
@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
-use relay_net::{JoinAddress, JoinTarget, NodeOptions, SwarmKey};
+use relay_net::{JoinAddress, JoinTarget, NodeOptions, Pass, SwarmKey};
 use relay_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +16,10 @@ use crate::arguments;
 use crate::failure::BadInput;
 
 const PREFIX: &str = "relay";
-/// Of this encoding, and not of the protocol: the nodes themselves say if they differ in that.
-const VERSION: char = '1';
-/// Room for several addresses. A longer text is not decoded, which also bounds how many are dialed.
-const MOST_CHARS: usize = 300;
+/// A longer text is not decoded.
+const MOST_CHARS: usize = 600;
+/// All of them are dialed.
+const MOST_SOCKETS: usize = 20;
 const CHECK_BYTES: usize = 4;
 /// So many letters of base 32 in a row are taken for a piece of an invitation. Words and host names have fewer.
 const LEAST_PIECE: usize = 16;
@@ -38,6 +38,8 @@ enum Trust {
     Key([u8; 32]),
     /// In a public swarm, the id of the node.
     Node([u8; 32]),
+    /// One member's, in a swarm that has members. Any other may answer.
+    Member(Box<Pass>),
 }
 
 impl Invitation {
@@ -45,7 +47,17 @@ impl Invitation {
     pub fn new(node: &NodeOptions, host: NodeId, mut sockets: Vec<SocketAddr>) -> Invitation {
         sockets.dedup();
         let trust = node.key.map_or(Trust::Node(host.0), |key| Trust::Key(key.to_bytes()));
-        Invitation { trust, model: node.model.info().id.to_le_bytes(), sockets }
+        Invitation { trust, model: node.model.info().lasting_id().to_le_bytes(), sockets }
+    }
+
+    /// The same for one member, and through `others` as well.
+    pub fn for_member(&self, pass: Pass, others: &[SocketAddr]) -> Invitation {
+        let sockets = self.sockets.iter().chain(others.iter().filter(|it| !self.sockets.contains(it)));
+        Invitation {
+            trust: Trust::Member(pass.into()),
+            model: self.model,
+            sockets: sockets.copied().collect(),
+        }
     }
 
     /// Whether `text` is meant as one. Addresses have a slash or a colon.
@@ -71,7 +83,15 @@ impl Invitation {
     }
 
     pub fn key(&self) -> Option<SwarmKey> {
-        if let Trust::Key(key) = self.trust { Some(SwarmKey::from_bytes(key)) } else { None }
+        match &self.trust {
+            Trust::Key(key) => Some(SwarmKey::from_bytes(*key)),
+            Trust::Node(_) => None,
+            Trust::Member(pass) => Some(SwarmKey::for_member(Pass::clone(pass))),
+        }
+    }
+
+    pub fn is_on_loopback(&self) -> bool {
+        self.sockets.iter().all(|socket| socket.ip().is_loopback())
     }
 
     pub fn model_id(&self) -> u64 {
@@ -80,16 +100,23 @@ impl Invitation {
 
     pub fn targets(&self) -> impl Iterator<Item = JoinTarget> {
         self.sockets.iter().map(|&socket| match self.trust {
-            Trust::Key(_) => JoinTarget::from(socket),
+            Trust::Key(_) | Trust::Member(_) => JoinTarget::from(socket),
             Trust::Node(id) => JoinTarget::from(&JoinAddress::new(NodeId(id), socket)),
         })
+    }
+
+    /// Of this encoding, and not of the protocol: the nodes themselves say if they differ in that.
+    fn version(&self) -> &'static str {
+        if let Trust::Member(_) = self.trust { "2" } else { "1" }
     }
 
     fn decode(letters: &str) -> Option<Invitation> {
         let bytes = BASE32_NOPAD.decode(letters.to_ascii_uppercase().as_bytes()).ok()?;
         let (contents, check) = bytes.split_last_chunk::<CHECK_BYTES>()?;
         let is_whole = blake3::hash(contents).as_bytes().starts_with(check);
-        postcard::from_bytes(contents).ok().filter(|it: &Invitation| is_whole && !it.sockets.is_empty())
+        postcard::from_bytes(contents)
+            .ok()
+            .filter(|it: &Invitation| is_whole && (1..=MOST_SOCKETS).contains(&it.sockets.len()))
     }
 }
 
@@ -105,15 +132,18 @@ fn has_beginning(word: &str) -> bool {
     letters.is_some_and(|letters| letters.len() >= LEAST_PIECE)
 }
 
+/// Errors name files by hexadecimal hashes. One piece in seven million looks like one.
 fn is_piece(word: &str) -> bool {
-    word.len() >= LEAST_PIECE && word.chars().all(|c| matches!(c, 'a'..='z' | '2'..='7'))
+    word.len() >= LEAST_PIECE
+        && !word.chars().all(|c| c.is_ascii_hexdigit())
+        && word.chars().all(|c| matches!(c, 'a'..='z' | '2'..='7'))
 }
 
 impl fmt::Display for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = postcard::to_stdvec(self).expect("it is plain data");
         bytes.extend_from_slice(&blake3::hash(&bytes).as_bytes()[..CHECK_BYTES]);
-        write!(f, "{PREFIX}{VERSION}{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
+        write!(f, "{PREFIX}{}{}", self.version(), BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
     }
 }
 
@@ -125,15 +155,15 @@ impl FromStr for Invitation {
         // Mail programs break long lines.
         let word: String = text.chars().filter(|c| !c.is_whitespace()).take(MOST_CHARS).collect();
         let problem = match word.strip_prefix(PREFIX).and_then(|rest| rest.split_at_checked(1)) {
-            Some((version, letters)) if version.starts_with(VERSION) => match Invitation::decode(letters) {
-                Some(invitation) => return Ok(invitation),
-                None => "this invitation is cut off or mistyped; copy all of it again",
-            },
-            Some((version, _)) if version.parse::<u8>().is_ok() => {
-                "this invitation was made by a later release of relay; upgrade"
+            Some((version, letters)) if version.parse::<u8>().is_ok() => {
+                match (Invitation::decode(letters), version) {
+                    (Some(invitation), _) if invitation.version() == version => return Ok(invitation),
+                    (None, "1" | "2") => "this invitation is cut off or mistyped; copy all of it again",
+                    _ => "this invitation was made by a later release of relay; upgrade",
+                }
             }
             _ => {
-                "that is no invitation, which would begin with `relay1`; an address goes after --join, and a model after --model"
+                "that is no invitation, which would begin with `relay1` or `relay2`; an address goes after --join, and a model after --model"
             }
         };
         Err(BadInput(problem.into()))
@@ -159,6 +189,11 @@ mod tests {
         let broken = format!(" {}\n{}\n", &word[..40], &word[40..]);
         assert_eq!(broken.parse::<Invitation>().unwrap(), example());
         assert_eq!(example().key().unwrap().to_bytes(), [7; 32]);
+    }
+
+    #[test]
+    fn a_hash_is_not_taken_for_a_piece() {
+        assert!(is_piece(&example().to_string()[20..][..LEAST_PIECE]) && !is_piece("abcdef234567abcd"));
     }
 
     #[test]

@@ -94,6 +94,16 @@ impl Memory {
         self.is_binding
     }
 
+    /// `--data`, or a founder's folder.
+    pub fn data(&self) -> Option<&Path> {
+        self.folder.as_deref().filter(|_| self.is_binding)
+    }
+
+    /// All that it remembers, whichever model they ran.
+    pub fn peers(&self) -> Vec<JoinAddress> {
+        [self.acquaintances.recall(), self.local_peers.recall()].concat()
+    }
+
     /// Of the pinned model.
     pub fn label(&self) -> Option<Label> {
         self.pin.as_ref().map(Pin::label)

@@ -8,6 +8,7 @@ mod flags;
 pub mod founder;
 mod invitation;
 pub mod keys;
+pub mod member_list;
 mod memory;
 mod pin;
 
@@ -28,8 +29,9 @@ use relay_protocol::Strategy;
 
 pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
+use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
-pub use self::pin::Label;
+pub use self::pin::{Label, key_hash};
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
@@ -40,7 +42,7 @@ use crate::output::Output;
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
 /// A peer that starts alone keeps calling so many remembered peers. Dead ones slow its DHT lookups for good.
-const MOST_CALLED: usize = 8;
+pub const MOST_CALLED: usize = 8;
 
 /// A node rejoins through at most so many remembered peers: those that answer this soon after the first.
 const MOST_REJOINED: usize = 3;
@@ -147,6 +149,10 @@ impl Swarm {
     ) -> anyhow::Result<(NodeOptions, bool)> {
         let (key, weights) = (self.key, self.weights_dir());
         memory.check_key(key)?;
+        if let Some(files) = key.and_then(|key| MemberFiles::of(key, self.key_file.as_deref(), memory.data()))
+        {
+            self.timed(files.catch_up(&self.join, &memory.peers())).await?;
+        }
         let ours = match (opened, &self.model) {
             (Some(model), _) => Some(model),
             (None, Some(spec)) => Some(self.open_as_volunteer(spec, memory, key).await?),
@@ -276,7 +282,7 @@ impl Swarm {
     }
 
     fn check_invitation(&self, model: &ModelInfo) -> Result<(), BadInput> {
-        if self.invited_to.is_none_or(|id| id == model.id) {
+        if self.invited_to.is_none_or(|id| id == model.lasting_id()) {
             return Ok(());
         }
         Err(BadInput(format!(

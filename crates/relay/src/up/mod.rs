@@ -23,7 +23,7 @@ use crate::failure::BadInput;
 use crate::flags::{self};
 use crate::gateway;
 use crate::output::{Event, Output, count};
-use crate::serve::{LEAST_POSITIONS, MOST_POSITIONS, device_memory};
+use crate::serve::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, gpu_memory};
 use crate::status::Status;
 use crate::swarm;
 use crate::system::StopSignals;
@@ -135,9 +135,8 @@ impl Args {
     fn share_device(&mut self, model: &Model, span: u16, output: Output) -> anyhow::Result<()> {
         let (peers, given) = (self.peers, self.capacity.cache_positions);
         let largest_cache = |device: &dyn Device| {
-            let needs = device.memory()[0];
-            let each =
-                |positions| PROCESS_BYTES + device_memory(&[needs], &model.footprint(), span, positions);
+            let needs = gpu_memory(device)[0];
+            let each = |positions| PROCESS_BYTES + device_memory(&[needs], span, positions);
             let mut choices = given.map_or(LEAST_POSITIONS..=MOST_POSITIONS, |given| given..=given);
             choices.rfind(|&positions| u64::from(peers) * each(positions) <= needs.free).ok_or_else(|| {
                 let (peers, free) = (count(peers, "peer"), ByteSize(needs.free).display().si());

@@ -12,6 +12,7 @@ mod harness;
 mod hostile;
 mod later;
 mod liars;
+mod members;
 mod not_finite;
 mod prefill;
 mod private;

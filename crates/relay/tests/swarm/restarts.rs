@@ -185,10 +185,18 @@ fn join_takes_host_names() {
 
 #[test]
 fn a_build_with_another_protocol_version_is_told_both_versions() {
+    for (number, advice) in
+        [('x', "run the same release"), ('1', "this build is too old"), ('9', "that node is too old")]
+    {
+        join_with_version(number, advice);
+    }
+}
+
+fn join_with_version(number: char, advice: &str) {
     let (swarm, dir) = (Swarm::new(), tempdir().unwrap());
     let protocol = relay_net::PROTOCOL;
     let ours: &str = protocol.as_ref();
-    let other = format!("{}x", &ours[..ours.len() - 1]);
+    let other = format!("{}{number}", &ours[..ours.len() - 1]);
     let mut binary = fs::read(env!("CARGO_BIN_EXE_relay")).unwrap();
     for at in 0..binary.len() {
         if binary[at..].starts_with(ours.as_bytes()) {
@@ -201,5 +209,5 @@ fn a_build_with_another_protocol_version_is_told_both_versions() {
     assert!(Command::new("install").args([&patched, &program]).status().unwrap().success());
 
     Process::start(Command::new(program).args(["status", "--json", "--join", &swarm.join]))
-        .expect_error(1, &["another version", ours, &other]);
+        .expect_error(1, &["another version", ours, &other, advice]);
 }

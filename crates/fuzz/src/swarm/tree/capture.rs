@@ -128,8 +128,25 @@ collects! {
     SerializeTuple::serialize_element();
     SerializeTupleStruct::serialize_field();
     SerializeTupleVariant::serialize_field();
-    SerializeStruct::serialize_field(field);
     SerializeStructVariant::serialize_field(field);
+}
+
+impl ser::SerializeStruct for Tree {
+    type Ok = Tree;
+    type Error = Error;
+
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, field: Name, value: &T) -> Result<(), Error> {
+        self.push(field, value)
+    }
+
+    /// The wire leaves off only a flag that is not set.
+    fn skip_field(&mut self, field: Name) -> Result<(), Error> {
+        self.push(field, &false)
+    }
+
+    fn end(self) -> Captured {
+        Ok(self)
+    }
 }
 
 /// A map is a list of its keys and values in turn.

@@ -30,7 +30,7 @@ pub fn runs(world: &str) -> impl Iterator<Item = Run> {
     runs_of_seeds(world, SEEDS)
 }
 
-pub fn runs_of_seeds(world: &str, seeds: Range<u64>) -> impl Iterator<Item = Run> {
+pub fn runs_of_seeds(world: &str, seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = Run> {
     seeds.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
         let options = Options { redraw: redraw(), ..Options::default() };

@@ -2,6 +2,7 @@
 
 use relay_lab::check::Breach;
 use relay_lab::fuzz::Symptom;
+use relay_lab::scenario::Fault;
 
 use super::runs;
 use crate::notices::{cut_between_peers_is_no_shortage, storms_lack};
@@ -24,9 +25,12 @@ fn notices_are_true_and_in_time_in_every_storm() {
 #[test]
 #[should_panic(expected = "a hole was not called no_holder")]
 fn a_client_that_is_short_of_cpu_always_tells_a_hole_within_five_seconds() {
-    // About one seed in two hundred shows it.
-    super::runs_of_seeds(include_str!("../worlds/hole-and-late-clients.toml"), 41..3001)
-        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+    // About one seed in two thousand shows it, so the one that last did comes first.
+    super::runs_of_seeds(
+        include_str!("../worlds/hole-and-late-clients.toml"),
+        [1882].into_iter().chain(41..3001),
+    )
+    .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
 
 // Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
@@ -66,4 +70,20 @@ fn a_wait_of_six_seconds_has_a_notice_where_every_token_takes_five() {
 fn a_cut_between_peers_that_are_most_of_a_second_apart_is_not_called_a_shortage() {
     let world = include_str!("../worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[800]]"));
+}
+
+// Known issue: journal/bugs/notices-a-late-answer-passes-for-a-lacking-holder.md
+#[test]
+#[should_panic(expected = "said to lack a holder")]
+fn a_full_swarm_lacks_no_holder_though_one_is_late_for_a_moment() {
+    for mut run in runs(include_str!("../worlds/uneven-spans.toml")) {
+        for second in 1..30 {
+            run.run_to(second.into());
+            let holder = run.simulation.director().holders_of(4).next().unwrap();
+            run.simulation.strike(holder, Fault::Freeze { for_s: 0.3 });
+        }
+        let mut errors = run.finish().sessions.into_iter().filter_map(|session| session.error);
+        let untrue = errors.find(|error| error.contains("one more holder"));
+        assert!(untrue.is_none(), "a full swarm was said to lack a holder: {untrue:?}");
+    }
 }

@@ -176,7 +176,10 @@ fn inkling_2_small() {
     let widths = Vec::from_iter(lengths(&config).into_iter().map(|length| length / 4608));
     assert_eq!((&widths[..8], &widths[47..]), (&[1, 2, 2, 2, 2, 2, 2, 3][..], &[9, 1][..]));
     let attention = config.layers[0].attention;
-    assert_eq!(attention.cache_cost(4608, Precision::Half), crate::CacheCost::Position(4096 + 2112));
+    assert_eq!(
+        attention.cache_cost(4608, crate::KvFormat::Integers),
+        crate::CacheCost::Position(4096 + 2112)
+    );
     assert_eq!(published(&[own.clone(), json!({"local_layer_ids": "absent"})]), Ok(config));
     for (key, value) in
         [("q_bias", json!(true)), ("n_shared_experts", json!(1)), ("layer_types", json!(["hybrid"]))]
@@ -202,7 +205,7 @@ fn qwen3_5_397b() {
         "num_experts": 512, "num_experts_per_tok": 10, "moe_intermediate_size": 1024, "shared_expert_intermediate_size": 1024,
     });
     let config = published(std::slice::from_ref(&own)).unwrap();
-    let cost = |block: usize| config.layers[block].attention.cache_cost(config.width, Precision::Half);
+    let cost = |block: usize| config.layers[block].attention.cache_cost(config.width, Precision::Half.into());
     let kept = cost(0).recurrence().map(|it| it.kept);
     assert_eq!((billions(&config), kept, cost(3)), (394, Some(2_146_304), crate::CacheCost::Position(2048)));
     assert_eq!(published(&[own.clone(), json!({"layer_types": "absent"})]), Ok(config));
@@ -218,7 +221,7 @@ fn the_caches_of_qwen3_5_27b_take_24_gb_for_131_072_positions() {
         "linear_num_key_heads": 16, "linear_num_value_heads": 48, "linear_key_head_dim": 128, "linear_value_head_dim": 128,
     });
     let config = published(&[own]).unwrap();
-    let costs = crate::CacheCost::of_blocks(&config, Precision::Half);
+    let costs = crate::CacheCost::of_blocks(&config, Precision::Half.into());
     assert_eq!(costs.map(|cost| cost.bytes(131_072, 147_456)).sum::<u64>().div_ceil(1_000_000_000), 24);
 }
 

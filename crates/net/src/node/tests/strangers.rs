@@ -31,6 +31,7 @@ pub(super) fn hello(listens: Option<SocketAddr>) -> Hello {
         model: Some(Model::open(&ModelSpec::Hashed(8)).unwrap().info().clone()),
         listens,
         caller_port: None,
+        reads_coded: false,
     }
 }
 
@@ -122,7 +123,9 @@ async fn a_second_hello_ends_the_connection() {
     let (mut test_swarm, contact) = TestSwarm::alone().await;
     let story = async {
         let mut stranger = Stranger::dial(&Identity::random(), &contact).await;
-        let mut stream = stranger.greet(&Hello { model: None, listens: None, caller_port: None }).await;
+        let mut stream = stranger
+            .greet(&Hello { model: None, listens: None, caller_port: None, reads_coded: false })
+            .await;
         say(&mut stream, Frame::Hello(Box::new(hello(None)))).await.unwrap();
         rest_of(stream).await
     };

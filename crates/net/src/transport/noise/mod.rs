@@ -29,7 +29,7 @@ use super::Socket;
 const PATTERN: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
 const SIGNED_PREFIX: &[u8] = b"noise-libp2p-static-key:";
 
-/// Ours are under 300 bytes. No budget counts a connection until its handshake is over.
+/// Ours are under 600 bytes. No budget counts a connection until its handshake is over.
 const MOST_HANDSHAKE_BYTES: usize = 2048;
 
 /// Ties a node's static Noise key to its identity.
@@ -42,6 +42,9 @@ struct Proof {
     /// libp2p has no field of this number, and so skips it.
     #[prost(bool, tag = "100")]
     has_aes: bool,
+    /// In a swarm with members, it says whose the node is.
+    #[prost(bytes = "vec", tag = "101")]
+    card: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -60,7 +63,7 @@ impl Noise {
     fn offering(keys: &Keypair, has_aes: bool) -> Noise {
         let secret = Secret::new(rand::random());
         let signature = keys.sign(&[SIGNED_PREFIX, &secret.public].concat()).expect("Ed25519 cannot fail");
-        let proof = Proof { identity: keys.public().encode_protobuf(), signature, has_aes };
+        let proof = Proof { identity: keys.public().encode_protobuf(), signature, has_aes, card: Vec::new() };
         Noise {
             secret: Arc::new(secret),
             proof: proof.encode_to_vec().into(),
@@ -74,15 +77,24 @@ impl Noise {
         Noise { prologue: prologue.into(), ..self }
     }
 
-    pub async fn shake_hands<S: Socket>(
+    #[cfg(any(test, feature = "fuzz"))]
+    pub async fn shake_hands<S: Socket>(self, socket: S, dialed: bool) -> io::Result<(PeerId, Secured<S>)> {
+        self.swap_cards(socket, dialed, Vec::new()).await.map(|(peer, _, secured)| (peer, secured))
+    }
+
+    /// Shakes hands, and gives the other side's card for `card`.
+    pub async fn swap_cards<S: Socket>(
         self,
         mut socket: S,
         dialed: bool,
-    ) -> io::Result<(PeerId, Secured<S>)> {
+        card: Vec<u8>,
+    ) -> io::Result<(PeerId, Vec<u8>, Secured<S>)> {
+        // Messages of protobuf that follow each other are one.
+        let own = [&self.proof[..], &Proof { card, ..Proof::default() }.encode_to_vec()].concat();
         let mut state = self.begin(dialed).map_err(io::Error::other)?;
         let (mut reader, mut proof) = (Reader::default(), Vec::new());
         // The first message is not encrypted, and so carries no proof.
-        for payload in [&[][..], &self.proof, &self.proof] {
+        for payload in [&[][..], &own, &own] {
             if state.is_my_turn() {
                 socket.write_all(&write(&mut state, payload)?).await?;
                 socket.flush().await?;
@@ -96,10 +108,11 @@ impl Noise {
         }
         let remote = state.get_remote_static().and_then(|key| proven(&proof, key));
         let remote = remote.ok_or_else(|| io::Error::other("the other side did not prove who it is"))?;
-        let is_aes = self.has_aes && Proof::decode(&proof[..]).is_ok_and(|proof| proof.has_aes);
+        let Proof { has_aes, card, .. } = Proof::decode(&proof[..])?;
+        let is_aes = self.has_aes && has_aes;
         let (dialer, listener) = state.dangerously_get_raw_split();
         let keys = if dialed { [dialer, listener] } else { [listener, dialer] };
-        Ok((remote, Secured::new(socket, keys.map(|key| Cipher::new(&key, is_aes)), reader)))
+        Ok((remote, card, Secured::new(socket, keys.map(|key| Cipher::new(&key, is_aes)), reader)))
     }
 
     fn begin(&self, dialed: bool) -> Result<Box<HandshakeState>, snow::Error> {

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use super::View;
-use super::roll_call::{Answer, Holder};
+use super::roll_call::{Answer, Holder, RollCall, roll_call};
+use crate::routing::holes;
 use crate::{Advert, NodeId, Span, Time};
 
 #[derive(Default)]
@@ -59,6 +60,35 @@ impl OwnLateness {
 }
 
 impl<'a> View<'a> {
+    /// What the discounted `holders` show. Others' misses do not stand for one that is connected, which costs nothing to ask. In a cut
+    /// most misses are the cut's, so while the client's dials are slow, each of the few holders on its side must miss for itself.
+    pub(super) fn late_verdict(
+        &self,
+        now: Time,
+        gaps: &[Span],
+        adverts: &[&Arc<Advert>],
+        holders: &[Holder],
+        in_a_hurry: bool,
+    ) -> RollCall {
+        let (outage, own) = (self.detector.outage(now), self.membership.coordinates());
+        let is_cut = self.lag.slows_dials()
+            && (outage.is_cut() || holders.iter().any(|it| it.answer == Answer::CutOff));
+        let may_answer = |(advert, holder): &(&&Arc<Advert>, &Holder)| {
+            let (id, is_near) =
+                (advert.contact.id, is_cut && outage.is_on_this_side(advert.coordinates, own));
+            match holder.answer {
+                Answer::Unlikely => false,
+                Answer::Missed => is_near && !self.has_missed(now, id),
+                _ => is_near || self.detector.is_connected(now, id),
+            }
+        };
+        let hopes = Vec::from_iter(adverts.iter().zip(holders).filter(may_answer).map(|it| it.1.span));
+        let without_hope =
+            |all: Vec<Span>| all.into_iter().flat_map(|it| holes(it, hopes.iter().copied())).collect();
+        let call = roll_call(gaps, holders, in_a_hurry);
+        RollCall { silent: without_hope(call.silent), deserted: without_hope(call.deserted), ..call }
+    }
+
     /// The peers that hold none of `gaps`, and would probably answer a dial.
     fn controls(&self, now: Time, gaps: &[Span]) -> Vec<&'a Arc<Advert>> {
         let outage = self.detector.outage(now);

@@ -120,10 +120,14 @@ impl Presences {
         self.answers
     }
 
-    /// The peers that had yet to fall silent `at` that time, the latest to be asked first.
-    pub(super) fn present(&self, at: Time) -> Vec<(NodeId, Presence)> {
-        let mut present: Vec<_> =
-            self.peers.iter().filter(|(_, it)| at <= it.stands_until).map(|(&id, &it)| (id, it)).collect();
+    /// The peers that had yet to fall silent `at` that time, or whose answer `may_be_unread`, the latest to be asked first.
+    pub(super) fn present(
+        &self,
+        at: Time,
+        may_be_unread: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, Presence)> {
+        let all = self.peers.iter().map(|(&id, &it)| (id, it));
+        let mut present = Vec::from_iter(all.filter(|&(id, it)| at <= it.stands_until || may_be_unread(id)));
         present.sort_unstable_by_key(|&(id, presence)| (Reverse(presence.until), id));
         present
     }
@@ -201,7 +205,7 @@ mod tests {
         let is_answering = |(asked, far_s)| {
             let mut presences = Presences::default();
             presences.on_answer(at(9000), NodeId([0; 32]), ALL, at(asked), Duration::from_secs(far_s));
-            presences.are_answering(at(9000), ALL) || !presences.present(at(9000)).is_empty()
+            presences.are_answering(at(9000), ALL) || !presences.present(at(9000), |_| false).is_empty()
         };
         assert_eq!([(1000, 0), (8000, 0), (1000, 8)].map(is_answering), [false, true, true]);
     }

@@ -161,9 +161,14 @@ pub(super) fn overlooked(gaps: &[Span], holders: &[Holder]) -> Vec<usize> {
 /// Of the blocks whose holders have missed a question, the one with the fewest others, and its holders that have been asked.
 fn scarcest<'a>(gaps: &[Span], holders: &'a [Holder]) -> Option<(u16, Vec<&'a Holder>)> {
     let of = |block| holders.iter().filter(move |it| it.span.contains(block));
-    let blocks = gaps.iter().flat_map(|gap| gap.blocks());
-    let missed = blocks.filter(|&block| of(block).any(|it| it.answer == Answer::Missed));
-    let block = missed.min_by_key(|&block| of(block).filter(|it| it.answer != Answer::Missed).count())?;
+    let all = gaps.iter().copied().reduce(Span::hull)?;
+    let (mut missed, mut others) = (vec![0; all.end.into()], vec![0; all.end.into()]);
+    for holder in holders {
+        let counts = if holder.answer == Answer::Missed { &mut missed } else { &mut others };
+        counts[holder.span.intersect(all).indices()].iter_mut().for_each(|count| *count += 1);
+    }
+    let blocks = gaps.iter().flat_map(|gap| gap.blocks()).filter(|&block| missed[usize::from(block)] > 0);
+    let block = blocks.min_by_key(|&block| others[usize::from(block)])?;
     Some((block, of(block).filter(|it| matches!(it.answer, Answer::Awaited | Answer::Missed)).collect()))
 }
 

@@ -1,4 +1,7 @@
 //! What a pipeline makes of a peer's word that a neighbour has fallen silent. Only the client's own question can make that one a suspect.
+//!
+//! It ignores an alarm unless the sender has the named replica, and the silent peer has that replica's source or one of its
+//! readers. Of one sender's alarms a client heeds three at once, and then one in 10 s.
 
 use super::Pipeline;
 use crate::client::progress::Progress;

@@ -2,6 +2,9 @@
 //!
 //! A bridge costs one more copy of the rows that a hop lacks, so it is the first thing to try. Neither end of a silent link is blamed
 //! before it has had one: the chain that a hedge would bring may lie across the same cut.
+//!
+//! A bridge ends when the hop hears its source again, or either leaves the route. [`cut_links`](super::cut_links) remembers
+//! such links, so that the next route across the same cut is bridged at once. `journal/bridges.md` has the figures.
 
 use std::time::Duration;
 
@@ -59,6 +62,11 @@ impl Pipeline {
         let link = Link { source: source.peer(), reader: reader.peer() };
         let silence = Duration::from_millis(status.source_silent_ms.into());
         let silence = silence_of_link(now, shared, [link.source, link.reader], silence);
+        // A late client is slow to suspect, and may hear the source no more than the reader does.
+        let is_heard = shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence));
+        if !silence.is_zero() && !is_heard && shared.lag.is_busy() {
+            return;
+        }
         let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
         let patience = (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts).max(dial(source, reader)));
         let is_cut =
@@ -69,7 +77,7 @@ impl Pipeline {
             || reader.is_witness()
                 && self.replicas.witness_before(reader).is_some_and(|it| it.id == source.id);
         let is_holdup = (is_in_route || reader.is_witness())
-            && shared.detector.last_answer(link.source) > Some(now.saturating_sub(silence))
+            && is_heard
             && reader.overruns_ms(shared, progress.length(), progress.pace_ms).1
                 > self.replicas.longest_quote_ms();
         // An answer may wait behind a step's rows.
@@ -234,6 +242,15 @@ mod tests {
             (is_bridged, reader.overruns_ms(&rig.shared, LENGTH, 100.0).1 > 0.0)
         });
         assert_eq!(seen, [(true, false), (false, true)]);
+    }
+
+    #[test]
+    fn a_late_client_bridges_only_from_a_source_that_it_hears() {
+        let mut rig = waiting();
+        rig.shared.run_late();
+        assert!(!rig.report_silence(9000, 5000));
+        rig.shared.on_answer(at(8950), id(1), None);
+        assert!(rig.report_silence(9000, 5000));
     }
 
     #[test]

@@ -17,10 +17,6 @@ pub(in crate::client) struct Exclusions {
     pub relieved: Vec<(NodeId, Span)>,
     /// Those for whom blocks would be reserved next. They may only stand by.
     pub heirs: Vec<(NodeId, Span)>,
-    /// These stand by for another pipeline, which would lose them for good if this one took them into its route. Only a repair is worth that.
-    pub spares: Vec<NodeId>,
-    /// No new replica has both reserved blocks and others, since only those need a witness.
-    pub is_cut_where_reserved: bool,
 }
 
 impl Exclusions {
@@ -57,19 +53,16 @@ impl Exclusions {
         self.open_parts(peer, blocks)[..] == [blocks]
     }
 
-    /// The parts of `blocks` in which `peer` may be given a new replica.
+    /// The parts of `blocks` in which `peer` may be given a new replica. None has both reserved blocks and others, as only those need a witness.
     pub fn open_parts(&self, peer: NodeId, blocks: Span) -> smallvec::SmallVec<[Span; 1]> {
-        let reserved =
-            |is_own| self.reserved.iter().filter(move |it| (it.0 == Some(peer)) == is_own).map(|it| it.1);
+        let own = self.reserved.iter().filter(|it| it.0 == Some(peer)).map(|it| it.1.intersect(blocks));
+        let own = own.filter(|span| !span.is_empty());
         if self.peers.contains(&peer) {
-            reserved(true).map(|span| span.intersect(blocks)).filter(|span| !span.is_empty()).collect()
-        } else if self.is_cut_where_reserved {
-            let own = reserved(true).map(|span| span.intersect(blocks)).filter(|span| !span.is_empty());
-            own.chain(holes(blocks, self.reserved.iter().map(|it| it.1))).collect()
-        } else if self.reserves_for_others(peer, blocks) {
-            holes(blocks, reserved(false)).into()
-        } else {
+            own.collect()
+        } else if self.reserved.is_empty() {
             [blocks].into()
+        } else {
+            own.chain(holes(blocks, self.reserved.iter().map(|it| it.1))).collect()
         }
     }
 }

@@ -16,7 +16,7 @@ impl Session {
         let holders = shared.discovery.membership().holders(refused);
         let in_reach = holders.filter(|it| !shared.detector.is_suspect(it.contact.id));
         if !blocks_with_fewer(2, refused, in_reach.map(|it| it.span)).is_empty() {
-            for replica in self.verifier.pipelines().flat_map(|it| it.replicas()) {
+            for replica in self.verifier.pipeline.replicas() {
                 shared.outbox.reply(now, replica.peer(), Message::AwaitsHolder(replica.id));
             }
         }

@@ -1,4 +1,12 @@
 //! What a wait for a token is called, as pure functions of what holds the session up.
+//!
+//! | the wait is called | if |
+//! | --- | --- |
+//! | `no_holder` | for 4 s some block has had no holder that answered |
+//! | `repairing` | a repair is under way |
+//! | `capacity` | a repair has been refused, or its wait and its quoted queue together pass its time |
+//! | `capacity` | a chain that has not failed has yielded nothing for 4.5 s |
+//! | `capacity`, lacking a holder | a verified session has had no second holder for 4 s |
 
 use std::time::Duration;
 

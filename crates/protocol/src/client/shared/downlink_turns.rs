@@ -19,11 +19,11 @@ pub(super) struct DownlinkTurns {
 }
 
 impl Shared {
-    /// When a session may send its next token, whose `rows` will come back over the downlink. Where all sessions' rows together would take that
+    /// When a session may send its next token, whose row will come back over the downlink. Where all sessions' rows together would take that
     /// for long, they wait here and not in the link's queue, in which the answers that show a hole would wait behind them.
-    pub fn take_downlink_turn(&mut self, now: Time, rows: u32) -> Time {
-        let took = self.downlink_time(rows);
-        if !self.rations_downlink(rows) {
+    pub fn take_downlink_turn(&mut self, now: Time) -> Time {
+        let took = self.downlink_time();
+        if !self.rations_downlink() {
             return now;
         }
         // However much else has come, nobody waits for more than two rounds.
@@ -40,13 +40,13 @@ impl Shared {
         }
     }
 
-    /// Whether sessions take turns on the downlink, if each is sent so many `rows` for a token.
-    pub fn rations_downlink(&self, rows: u32) -> bool {
-        self.sessions > 1 && self.sessions as u32 * self.downlink_time(rows) > LONGEST_DOWNLINK_QUEUE
+    /// Whether sessions take turns on the downlink.
+    pub fn rations_downlink(&self) -> bool {
+        self.sessions > 1 && self.sessions as u32 * self.downlink_time() > LONGEST_DOWNLINK_QUEUE
     }
 
-    fn downlink_time(&self, rows: u32) -> Duration {
+    fn downlink_time(&self) -> Duration {
         let output_bytes = self.config.row_bytes(self.config.model.blocks);
-        rows * from_ms(crate::config::transfer_ms(output_bytes, self.config.link.down_mbit))
+        from_ms(crate::config::transfer_ms(output_bytes, self.config.link.down_mbit))
     }
 }

@@ -1,4 +1,4 @@
-//! When two chains that differ, and that no third can decide between, are computed again. Each try costs two replays.
+//! When two peers that differ, and that no third can decide between, compute again. Each try costs two replays.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub(super) struct Rematches {
 }
 
 impl Rematches {
-    /// Whether it is time for the next try. `have_passed` says whether the chains' peers all agree in a test.
+    /// Whether it is time for the next try. `have_passed` says whether the parties all agree in a test.
     pub fn is_due(
         &mut self,
         now: Time,
@@ -34,6 +34,11 @@ impl Rematches {
             test.repeat_if_over(now);
         }
         now - *self.resting_since.get_or_insert(now) >= RESTS[self.tries.min(RESTS.len() - 1)]
+    }
+
+    /// Whether a try has failed, and the next is not due.
+    pub fn is_resting(&self) -> bool {
+        self.tries > 0 && self.resting_since.is_some()
     }
 
     pub fn on_try(&mut self) {

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::{Node, Process, Swarm, relay, status};
-use crate::tiny::{Gguf, Q4_1, Q4_K, number};
+use crate::tiny::{Gguf, Q4_K, number};
 
 const GPU: &str = "Emulated GPU";
 /// So that a fault lands in the middle of an answer.
@@ -148,8 +148,11 @@ fn a_gpu_that_differs_in_one_bit_never_serves() {
 
 #[test]
 fn a_gpu_that_flushes_subnormals_never_serves() {
-    let machine = Machine::with(&models::llama());
-    for fault in ["flushes floats", "flushes halves"] {
+    let [in_integers, in_floats] = [&models::llama(), &models::llama_in_floats()].map(Machine::with);
+    // Only attention in floats makes any half floats.
+    for (machine, fault) in
+        [(&in_integers, "flushes floats"), (&in_floats, "flushes floats"), (&in_floats, "flushes halves")]
+    {
         machine.suffer(fault);
         machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong"]);
     }
@@ -174,10 +177,13 @@ fn a_gpu_that_sums_only_wide_rows_wrongly_never_serves_a_wide_model() {
 
 #[test]
 fn a_gpu_that_attends_wrongly_only_to_long_contexts_never_serves() {
-    let machine = Machine::with(&models::llama());
-    machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
-    machine.suffer("cuts attention");
-    machine.reference("--device cuda", ONE_TOKEN).expect_error(1, &["arithmetic is wrong", "a long context"]);
+    for machine in [&models::llama(), &models::llama_in_floats()].map(Machine::with) {
+        machine.reference("--device cuda", ONE_TOKEN).expect_exit(0);
+        machine.suffer("cuts attention");
+        machine
+            .reference("--device cuda", ONE_TOKEN)
+            .expect_error(1, &["arithmetic is wrong", "a long context"]);
+    }
 }
 
 #[test]
@@ -213,7 +219,20 @@ fn the_span_follows_the_memory_of_the_gpu() {
     let (device, span, _) = offer("", bytes);
     assert_eq!((&device[..], span), (GPU, 2));
     assert_eq!(offer(&format!("--memory {}", bytes - 1), 1 << 30).1, 2);
-    assert_eq!(offer("--span 3", bytes).0, "CPU");
+    assert_eq!(offer("--span 3", 1 << 20).0, "CPU");
+}
+
+#[test]
+fn a_gpu_that_shares_the_machine_s_memory_is_not_held_to_what_it_calls_free() {
+    let machine = Machine::with(&models::llama());
+    machine.suffer("integrated");
+    let offer = |memory: u64| machine.offer(&format!("--cache-positions 65536 --memory {memory}"), 1 << 30).0;
+    let whole = offer(1 << 30);
+    assert!(whole["device"] == GPU && whole["span"] == 3, "{whole}");
+    assert_eq!(offer(whole["memory_bytes"].as_u64().unwrap() - 1)["span"], 2);
+    let mut reference = machine.reference("--device cuda", ONE_TOKEN);
+    reference.expect_exit(0);
+    expect_said(&reference, "span blocks=3");
 }
 
 #[test]
@@ -230,14 +249,18 @@ fn the_peers_of_relay_up_share_a_gpu_only_if_all_fit() {
 
 #[test]
 fn blocks_that_no_kernel_computes_are_named_and_stay_on_the_cpu() {
-    let mut gguf = models::llama();
-    gguf.add("blk.1.ffn_up", Q4_1, &[256, 256]);
-    let machine = Machine::with(&gguf);
+    let model =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/fixtures/families/minimax-m3/model.gguf");
+    let machine = Machine { model, ..Machine::with(&models::llama()) };
     let mut swarm = Swarm::of(machine.model, "");
     let peer = machine.serve(&swarm, "--blocks 0..3");
-    swarm.generate(5, 5).finish();
-    expect_said(&peer.process, "the CPU computes what no GPU kernel does: Q4_1 weights in 1 of 3 blocks");
-    expect_said(&peer.process, "span blocks=1 sessions=1 rows=5");
+    swarm.generate(2, 5).finish();
+    expect_said(
+        &peer.process,
+        "the CPU computes what no GPU kernel does: an indexer over pools in 2 of 3 blocks",
+    );
+    expect_said(&peer.process, "span blocks=1 sessions=1 rows=2");
+    assert!(!peer.process.stderr().contains("placed block=1"));
 }
 
 #[test]

@@ -29,12 +29,17 @@ pub fn llama() -> Gguf {
     dense("llama", mix(Q4_K, Q6_K))
 }
 
+/// It attends in floats, and the others in integers.
+pub fn llama_in_floats() -> Gguf {
+    dense("llama", [F16; 7])
+}
+
 /// Its blocks have the format of its head, so that a driver has the least to compile.
 pub fn llama_in_one_format() -> Gguf {
     dense("llama", [Q6_K; 7])
 }
 
-pub fn every_family() -> [(&'static str, Gguf); 8] {
+pub fn every_family() -> [(&'static str, Gguf); 9] {
     let mistral = set(dense("llama", mix(Q5_K, Q6_K)), "attention.sliding_window", number(24));
     let qwen3 = |architecture, formats| {
         with_vectors(dense(architecture, formats), &[("attn_q_norm", 64), ("attn_k_norm", 64)])
@@ -42,6 +47,7 @@ pub fn every_family() -> [(&'static str, Gguf); 8] {
     [
         ("llama", llama()),
         ("llama in the other formats", dense("llama", [Q4_0, Q5_0, IQ4_NL, F16, BF16, F32, Q4_0])),
+        ("llama in floats", llama_in_floats()),
         ("mistral", mistral),
         ("qwen2", with_biases(dense("qwen2", [Q8_0; 7]), &["attn_q", "attn_k", "attn_v"])),
         ("qwen3", qwen3("qwen3", [Q6_K; 7])),

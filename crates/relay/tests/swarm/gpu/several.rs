@@ -1,4 +1,4 @@
-//! One peer on all of a machine's GPUs.
+//! One peer on all of a machine's GPUs, and in its memory too.
 
 use super::*;
 
@@ -48,4 +48,52 @@ fn a_gpu_that_is_faulty_or_not_named_is_left_out() {
     let mut peer = serve(&machine, &swarm, &gpus, "");
     assert_eq!(span_of(&mut peer), 1);
     expect_said(&peer.process, "leaving out cuda:1: Emulated GPU's arithmetic is wrong");
+}
+
+#[test]
+fn experts_stay_in_memory_where_the_card_has_room_only_for_the_rest() {
+    let [.., (_, mixture), _, _] = models::every_family();
+    let machine = Machine::with(&mixture);
+    let flags = "--cache-positions 1024";
+    let whole = machine.offer(&format!("{flags} --span 3"), 1 << 30).0["memory_bytes"].as_u64().unwrap();
+    let memory = format!("{}+1GB", whole - 1);
+    let args = format!("plan {} {memory} {flags} --device cpu", machine.model);
+    let planned = Process::start(&mut relay(&args)).until_event("plan").json["machines"][0].clone();
+    assert_eq!(["span", "on_card", "split"].map(|it| planned[it].clone()), [3, 2, 1]);
+
+    let mut swarm = Swarm::of(machine.model, SLOW);
+    let mut peer = machine.serve(&swarm, &format!("{flags} --memory {memory}"));
+    expect_said(&peer.process, "the experts of 1 of them stay in this machine's memory");
+    let mut session = swarm.generate(70, 100);
+    session.take_tokens(10);
+    expect_said(&peer.process, "is_split=true");
+    // All three blocks attend on the card.
+    expect_said(&peer.process, "rows=1 kv_pages=6");
+    peer.process.kill();
+    let _cpu = swarm.serve("--blocks 0..3");
+    session.finish();
+}
+
+#[test]
+fn a_span_lies_partly_on_a_card_and_partly_in_memory_as_a_plan_says() {
+    let machine = Machine::with(&models::llama());
+    let card = room_for(&machine, 1);
+    for flags in [format!("--memory {card}+1GB"), "--blocks 0..3".into()] {
+        let mut swarm = Swarm::of(machine.model, SLOW);
+        let mut peer = serve(&machine, &swarm, &[card], &flags);
+        expect_said(&peer.process, "the CPU computes 2 of them");
+        let mut session = swarm.generate(70, 100);
+        session.take_tokens(10);
+        expect_said(&peer.process, "span blocks=1 sessions=1");
+        peer.process.kill();
+        let _cpu = swarm.serve("--blocks 0..3");
+        session.finish();
+    }
+
+    let args = format!("plan {} 2x{card}+1GB 1MB+1GB --cache-positions 65536 --device cpu", machine.model);
+    let plan = Process::start(&mut relay(&args)).until_event("plan").json;
+    let divisions =
+        plan["machines"].as_array().unwrap().iter().map(|it| [it["span"].clone(), it["on_card"].clone()]);
+    assert_eq!(Vec::from_iter(divisions), [[3, 1], [3, 1], [3, 0]]);
+    Process::start(&mut relay(&format!("plan {} 0x1GB", machine.model))).expect_error(2, &["20x10GB"]);
 }

@@ -46,7 +46,7 @@ struct Confirmed {
     rows: Vec<Point>,
     /// The sole holders that nobody checked.
     rests_on: Vec<(NodeId, Span)>,
-    /// Their receipts.
+    /// Their receipts for those blocks, and for any wider ones.
     unchecked: Vec<Receipt>,
     /// One of those has been struck out, and no other holder has yet come to the same rows.
     is_shaken: bool,
@@ -265,7 +265,7 @@ impl Sheet {
 }
 
 impl Confirmed {
-    /// Marks the receipts on the ways to the `rows` as proven, but for those of sole holders with no other beside them.
+    /// Marks the receipts on the ways to the `rows` as proven, but for those that have blocks in which no other peer is beside them.
     fn new(mut sheet: Sheet, tokens: RunningHash, rows: Vec<Point>) -> Confirmed {
         let (ways, mut used) =
             (Ways::new(&sheet.receipts, tokens, |_| true), leading_to(&sheet.receipts, rows.clone()));
@@ -273,16 +273,19 @@ impl Confirmed {
         drop(ways);
         let mut unchecked = Vec::new();
         for &index in &used {
-            let Receipt { peer, span, trust, .. } = sheet.receipts[index];
+            let Receipt { peer, span, .. } = sheet.receipts[index];
             let others = used.iter().map(|&it| &sheet.receipts[it]).filter(|it| it.peer != peer);
-            if trust == Trust::Sole && !holes(span, others.map(|it| it.span)).is_empty() {
+            if sheet.receipts[index].trust != Trust::Proven
+                && !holes(span, others.map(|it| it.span)).is_empty()
+            {
                 unchecked.push(sheet.receipts[index]);
             } else {
                 sheet.receipts[index].trust = Trust::Proven;
             }
         }
         sheet.is_judged = true;
-        let rests_on = unchecked.iter().map(|it| (it.peer, it.span)).collect();
+        let rests_on =
+            unchecked.iter().filter(|it| it.trust == Trust::Sole).map(|it| (it.peer, it.span)).collect();
         Confirmed { sheet, tokens, rows, rests_on, unchecked, is_shaken: false }
     }
 

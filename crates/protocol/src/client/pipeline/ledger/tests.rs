@@ -219,6 +219,18 @@ fn tokens_that_rest_on_a_convict_stand_once_its_successor_has_come_to_the_same_r
 }
 
 #[test]
+fn a_wider_hop_of_a_sole_holder_does_not_stand_for_its_word_once_it_is_convicted() {
+    let mut ledger = ledger(&[(1, [0, 1], [0, 0]), (2, [1, 3], [0, 0])]);
+    ledger.add(0, id(1), 9, &[(0, TRUE), (BLOCKS, TRUE)]);
+    assert_eq!(ledger.judge_next(&sole_in_front(1), TRUE, &ROW), Verdict::Confirmed);
+    ledger.confirm(TRUE, &ROW);
+    assert_eq!(ledger.rests_on(), [(id(1), FRONT)]);
+    ledger.disown(id(1));
+    assert_eq!(ledger.judge_last(&sole_in_front(4)), Verdict::Open);
+    assert!(ledger.is_shaken());
+}
+
+#[test]
 fn a_recorded_boundary_is_confirmed_like_the_last() {
     let (mut ledger, none) = (Ledger::new(BLOCKS, 0), SoleHolders::default());
     (1..=2).for_each(|peer| ledger.add(0, id(peer), peer.into(), &[(0, TRUE), (2, TRUE), (3, TRUE)]));

@@ -124,8 +124,10 @@ impl Pipeline {
             replica.delays.blame(ms);
             self.refusals.forget_background();
         } else {
+            // A link that is silent is given a bridge first. The next source may lie across the same cut.
             let is_starved = |it: &&mut Replica| {
-                it.is_witness() && it.source() == Some(epoch) && it.bridge.is_none() && owes(it, position)
+                let is_cut = it.bridge.is_some() || it.silent_source == Some(epoch);
+                it.is_witness() && it.source() == Some(epoch) && !is_cut && owes(it, position)
             };
             self.replicas.iter_mut().filter(is_starved).for_each(|it| it.failed_source = Some(epoch));
         }

@@ -1,5 +1,7 @@
 //! How an audit follows its client's [convictions](crate::client::verify::reputation), whichever session's test has brought them about.
 
+use rustc_hash::FxHashSet;
+
 use super::{Audit, Scene};
 use crate::client::shared::Shared;
 use crate::{NodeId, SessionEvent};
@@ -14,10 +16,13 @@ impl Audit {
         let mut caught = std::mem::take(&mut self.test.failed);
         caught.sort_unstable();
         caught.dedup();
-        for &liar in &caught {
+        // The test is also set to holders that have no part in the session. One that was known to lie when that began is no news then.
+        caught.retain(|&liar| {
             tracing::debug!(session = scene.progress.id.0, ?liar, "a peer failed the known-answer test");
+            let is_news = !(scene.shared.reputation.is_convicted(liar) && self.known_liars.contains(&liar));
             self.convict(scene, liar);
-        }
+            is_news
+        });
         let reputation = &scene.shared.reputation;
         let let_off = Vec::from_iter(self.liars.extract_if(|&peer, _| !reputation.is_convicted(peer)));
         let is_news = |peer: &NodeId| {
@@ -61,7 +66,13 @@ impl Audit {
         self.events.push(SessionEvent::Liar(liar));
         self.repaired_at = Some(scene.now);
         self.note_parties(scene, &[liar]);
-        for peer in self.decide_against(scene, &[liar]) {
+        let accused =
+            if self.accused.remove(&liar) { std::mem::take(&mut self.accused) } else { FxHashSet::default() };
+        for &peer in &accused {
+            self.discredited.remove(&peer);
+            self.strikes.forgive(peer);
+        }
+        for peer in self.decide_against(scene, &[liar]).into_iter().chain(accused) {
             self.distrusted.remove(&peer);
             self.disputants.clear(&[peer]);
             scene.shared.reputation.disputants.clear(&[peer]);

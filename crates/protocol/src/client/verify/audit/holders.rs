@@ -7,10 +7,10 @@ use crate::client::pipeline::{Exclusions, Pipeline};
 use crate::client::progress::WaitReason;
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::client::verify::disputes::{MOST_DOUBTED_REFUSERS, holders, known_holders};
+use crate::client::verify::holders::holders;
 use crate::limits::MISSED_ANSWER_PATIENCE;
 use crate::routing::holes;
-use crate::{NodeId, Span, Time};
+use crate::{NodeId, Span};
 
 impl Audit {
     /// The first blocks that have a holder, and need one more that the session may use: as a hop, as a witness, or to decide a dispute.
@@ -24,7 +24,9 @@ impl Audit {
         let doubtful = short_of(pipeline.blocks(), own(), needed).into_iter().reduce(Span::hull)?;
         let all = Vec::from_iter(holders(shared, 0).filter(|it| it.1.overlaps(doubtful)).chain(own()));
         let may_serve = |&(peer, span): &(NodeId, Span)| {
-            !(self.liars.contains_key(&peer) || self.is_discredited(peer) && self.is_sole_in(peer, span))
+            !(self.liars.contains_key(&peer)
+                || self.is_outvoted(peer)
+                || self.is_discredited(peer) && self.is_sole_in(peer, span))
         };
         let is_held = |block| all.iter().any(|it| it.1.contains(block));
         let needed = |block| if is_held(block) { needed(block) } else { 0 };
@@ -37,21 +39,9 @@ impl Audit {
         self.lacks_holders() || !short_of(blocks, trusted, |block| self.needed(block)).is_empty()
     }
 
-    /// Whether only a few peers have said that they are full, and the session could do without them.
-    pub fn has_untried_holders(
-        &self,
-        now: Time,
-        shared: &Shared,
-        pipeline: &Pipeline,
-        positions: u32,
-    ) -> bool {
-        let mut refusers = Vec::from_iter(pipeline.full_peers(now));
-        refusers.sort_unstable();
-        refusers.dedup();
-        let others =
-            known_holders(shared, pipeline.blocks(), positions).filter(|it| !refusers.contains(&it.0));
-        refusers.len() <= MOST_DOUBTED_REFUSERS
-            && short_of(pipeline.blocks(), others, |block| self.needed(block)).is_empty()
+    /// Whether these `holders` would be enough for all `blocks`.
+    pub fn is_served_by(&self, blocks: Span, holders: impl Iterator<Item = (NodeId, Span)>) -> bool {
+        short_of(blocks, holders, |block| self.needed(block)).is_empty()
     }
 
     /// Bars the peers with enough strikes that the swarm can spare, and gives the new ones.
@@ -91,8 +81,6 @@ impl Audit {
             reserved: sole.iter().map(|(peer, span)| (may_serve(peer).then_some(peer), span)).collect(),
             relieved: sole.relieved().filter(|it| may_serve(it.0)).collect(),
             heirs: self.unverified.heirs.iter().collect(),
-            spares: Vec::new(),
-            is_cut_where_reserved: true,
         };
         scene.pipeline.replan_by(scene.now);
         scene.pipeline.reconsider_witnesses(scene.now);

@@ -17,15 +17,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::disputes::{Dispute, Question};
 use self::strikes::Strikes;
 use self::unverified::Unverified;
+use super::Scene;
 use super::disputants::Disputants;
 use super::known_answers::KnownAnswers;
 use super::rematches::Rematches;
 use super::reputation;
 use crate::client::pipeline::{Pipeline, Point, Verdict};
-use crate::client::progress::{Progress, WaitReason};
+use crate::client::progress::WaitReason;
 use crate::client::shared::Shared;
 use crate::client::sole_holders::SoleHolders;
-use crate::limits::{LATEST_REFUSAL, LEASE, NEWCOMER_PATIENCE, PARTITION_PERIOD};
+use crate::limits::{BUSY_RETRY, LATEST_REFUSAL, LEASE, NEWCOMER_PATIENCE, PARTITION_PERIOD};
 use crate::{GenerateError, NodeId, SessionEvent, Span, Time};
 
 pub(super) struct Audit {
@@ -35,6 +36,8 @@ pub(super) struct Audit {
     unverified: Unverified,
     dispute: Option<Dispute>,
     question: Option<Question>,
+    /// Three holders have all differed in the test while the delivered tokens were in question.
+    has_had_discord: bool,
     /// Those since the last token.
     rematches: Rematches,
     /// The peers that have been barred for a new try since then.
@@ -43,11 +46,17 @@ pub(super) struct Audit {
     repaired_at: Option<Time>,
     /// The first replica that owes a receipt for a row that it has computed, by its epoch, and since when.
     mute: Option<(u32, Time)>,
+    /// Since when the route has contradicted itself.
+    mismatch_since: Option<Time>,
     strikes: Strikes,
     /// The peers that its client has convicted, and whether each has had a part in this session.
     liars: FxHashMap<NodeId, bool>,
+    /// Those that it had convicted when the session began.
+    known_liars: Vec<NodeId>,
     /// Those that have been outvoted in it, or convicted and let off since. They serve only beside a witness.
     discredited: FxHashSet<NodeId>,
+    /// Those of them that have only been outvoted together with others, since one peer on their way has lied.
+    accused: FxHashSet<NodeId>,
     /// Peers that have lied to it, or been in one of its disputes that no test has put down to another.
     distrusted: FxHashSet<NodeId>,
     /// Those of its own disputes. Another session's token settles none of them.
@@ -57,14 +66,6 @@ pub(super) struct Audit {
     /// When it next counts those.
     count_at: Time,
     events: Vec<SessionEvent>,
-}
-
-/// What an audit reads and acts on.
-pub(super) struct Scene<'a> {
-    pub now: Time,
-    pub shared: &'a mut Shared,
-    pub progress: &'a Progress<'a>,
-    pub pipeline: &'a mut Pipeline,
 }
 
 /// What becomes of the first position that the user lacks.
@@ -77,20 +78,24 @@ pub(in crate::client) enum Ruling {
 }
 
 impl Audit {
-    pub fn new(now: Time, blocks: u16) -> Audit {
+    pub fn new(now: Time, shared: &Shared) -> Audit {
         Audit {
-            test: KnownAnswers::new(blocks),
+            test: KnownAnswers::new(shared.config.model.blocks),
             test_at: now,
             unverified: Unverified::default(),
             dispute: None,
             question: None,
+            has_had_discord: false,
             rematches: Rematches::default(),
             done_without: FxHashSet::default(),
             repaired_at: None,
             mute: None,
+            mismatch_since: None,
             strikes: Strikes::default(),
             liars: FxHashMap::default(),
+            known_liars: shared.reputation.convicted().collect(),
             discredited: FxHashSet::default(),
+            accused: FxHashSet::default(),
             distrusted: FxHashSet::default(),
             disputants: Disputants::default(),
             lacking_since: None,
@@ -118,7 +123,7 @@ impl Audit {
     }
 
     pub fn failed_at(&self, now: Time) -> Option<Time> {
-        self.is_in_dispute().then_some(now).or(self.repaired_at).max(self.unverified.changed_at)
+        self.is_in_dispute().then_some(now).or(self.repaired_at)
     }
 
     pub fn wait_reason(&self, shared: &Shared, pipeline: &Pipeline, length: u32) -> WaitReason {
@@ -187,6 +192,7 @@ impl Audit {
         }
         let (progress, sole) = (scene.progress, &self.unverified.sole);
         let tokens = progress.tokens.hash_at(progress.released.position);
+        self.mismatch_since = scene.pipeline.dispute.map(|_| self.mismatch_since.unwrap_or(scene.now));
         let is_due = !rows.is_empty() || self.dispute.is_some() || scene.pipeline.dispute.is_some();
         let ledger = &mut scene.pipeline.ledger;
         let (verdict, is_delivered) = match ledger.judge_last(sole) {
@@ -215,11 +221,13 @@ impl Audit {
             self.count_at = now + PARTITION_PERIOD;
             self.count_holders(scene);
         }
-        if let Some(error) = self.gives_up_on_a_liar(scene) {
+        if let Some(error) = self.gives_up_on_a_liar(scene).or_else(|| self.gives_up_on_a_dispute(scene)) {
             return Err(error);
         }
-        let is_uneasy =
-            self.is_in_dispute() || self.lacks_holders() || self.unverified.unsure_since.is_some();
+        let is_uneasy = self.is_in_dispute()
+            || self.mismatch_since.is_some()
+            || self.lacks_holders()
+            || self.unverified.unsure_since.is_some();
         Ok(if is_uneasy { self.count_at } else { now + LEASE })
     }
 
@@ -255,7 +263,7 @@ impl Audit {
 
     fn on_confirmed(&mut self, scene: &mut Scene<'_>) {
         self.end_dispute(scene);
-        (self.rematches, self.mute) = (Rematches::default(), None);
+        (self.rematches, self.mute, self.has_had_discord) = (Rematches::default(), None, false);
         self.done_without.clear();
         let reputation = &mut scene.shared.reputation;
         if !(self.disputants.is_empty() && reputation.disputants.is_empty()) {
@@ -298,6 +306,27 @@ impl Audit {
             && self.sole().iter().any(|(peer, _)| self.is_discredited(peer));
         let blocks = is_due.then(|| self.missing_holder(scene.shared, scene.pipeline))??;
         Some(GenerateError::NoWitness { blocks })
+    }
+
+    /// Ends a session whose dispute has no third holder at its stall time-out. To compute the same rows again is no progress.
+    fn gives_up_on_a_dispute(&self, scene: &Scene<'_>) -> Option<GenerateError> {
+        let is_due = self.lacks_holders()
+            && self.rematches.is_resting()
+            && scene.progress.waited >= scene.progress.request.stall_timeout;
+        let blocks = self.dispute.as_ref().filter(|_| is_due)?.blocks;
+        // Tokens that two holders have confirmed are not in doubt.
+        Some(match scene.progress.released.has_tokens {
+            true => {
+                let busy = GenerateError::Busy { full: blocks, retry_after: BUSY_RETRY };
+                self.explain(scene.shared, scene.pipeline, busy)
+            }
+            false => GenerateError::Contradiction { boundary: blocks.end },
+        })
+    }
+
+    /// Whether a peer has been outvoted, and no token has been confirmed since.
+    fn is_outvoted(&self, peer: NodeId) -> bool {
+        self.discredited.contains(&peer) && self.done_without.contains(&peer)
     }
 
     /// Whether a peer must not serve this session unchecked.
