@@ -89,6 +89,21 @@ def test_it_begins_and_ends_at_its_hours_by_the_local_clock(monkeypatch, hours, 
     assert has_come and waited > 4
 
 
+@pytest.mark.parametrize("zone", ["AEST-10AEDT", "NZST-12NZDT"])
+def test_its_hours_are_those_that_date_shows_however_the_zone_is_named(swarm, monkeypatch, zone):
+    monkeypatch.setitem(ENVIRONMENT, "TZ", zone)
+    hour = int(subprocess.check_output(["date", "+%H"], env=ENVIRONMENT))
+    peer = swarm.keep(Process(f"serve --model {MODEL} --hours {hour}-{(hour + 2) % 24}"))
+    assert "UTC" not in peer.stderr()
+
+
+def test_it_says_so_if_it_cannot_read_the_zone_of_its_hours(swarm, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "TZ", "Asia/Tokio")
+    hour = time.gmtime().tm_hour
+    peer = swarm.keep(Process(f"serve --model {MODEL} --hours {hour}-{(hour + 2) % 24}"))
+    assert "--hours goes by UTC" in peer.stderr()
+
+
 @pytest.fixture
 def models(tmp_path):
     for blocks in (8, 9):

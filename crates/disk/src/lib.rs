@@ -19,7 +19,9 @@
 
 mod draft;
 mod folder;
+pub mod seal;
 mod state;
+mod turn;
 
 use std::path::Path;
 use std::{fs, io};
@@ -27,6 +29,7 @@ use std::{fs, io};
 pub use draft::{Draft, is_draft};
 pub use folder::create_folder;
 pub use state::state_dir;
+pub use turn::Turn;
 
 /// Who may read a new file or folder. On Windows it inherits that from the user's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -38,7 +38,6 @@ mod response_ages;
 mod response_store;
 mod schema;
 mod scrape;
-mod seal;
 mod served;
 mod server;
 mod session;
@@ -50,9 +49,10 @@ mod unverified;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::{Router, middleware};
+use relay_disk::seal;
 use relay_net::{Client, Identity, NetError, NodeOptions};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinHandle;
@@ -152,7 +152,7 @@ impl Gateway {
         }
         let app = join(first, options, joined).await?;
         tokio::spawn(stopping.clone().run_until_cancelled_owned(access.keys.follow_file()));
-        tokio::spawn(stopping.clone().run_until_cancelled_owned(responses.keep_tidy(SystemTime::now)));
+        tokio::spawn(stopping.clone().run_until_cancelled_owned(responses.keep_tidy(relay_clock::date)));
 
         let (mut router, mut clients) = (routes(&app), vec![app.client.clone()]);
         for (OtherSwarm { app, .. }, number) in app.others.iter().zip(2..) {

@@ -9,6 +9,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use relay_clock::Uptime;
 use relay_disk::Readers;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -28,13 +29,6 @@ pub struct Ages {
 struct Saved {
     at: Option<Uptime>,
     ages_ms: BTreeMap<String, u64>,
-}
-
-/// A moment on the machine's monotonic clock, which all its processes share.
-#[derive(Serialize, Deserialize)]
-pub struct Uptime {
-    boot: String,
-    time: Duration,
 }
 
 impl Ages {
@@ -81,33 +75,6 @@ impl Ages {
     }
 }
 
-impl Uptime {
-    /// A suspend is left out, since the machine learns its length from the clock that gives the date.
-    #[cfg(target_os = "linux")]
-    pub fn now() -> Option<Uptime> {
-        Uptime::by("/proc".as_ref())
-    }
-
-    /// A container may have its clock shifted from the machine's, and then counts as another boot.
-    #[cfg(target_os = "linux")]
-    fn by(proc: &std::path::Path) -> Option<Uptime> {
-        let shift = fs::read_to_string(proc.join("self/timens_offsets")).unwrap_or_default();
-        let boot = fs::read_to_string(proc.join("sys/kernel/random/boot_id")).ok()? + &shift;
-        let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).try_into().ok()?;
-        Some(Uptime { boot, time })
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    pub fn now() -> Option<Uptime> {
-        None
-    }
-
-    /// The clock of another boot, which may be another machine's, proves nothing.
-    fn since(&self, then: &Uptime) -> Duration {
-        if self.boot == then.boot { self.time.saturating_sub(then.time) } else { Duration::ZERO }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -142,22 +109,6 @@ mod tests {
             fs::write(&file, bytes).unwrap();
             assert!(Ages::new(file.clone()).read().is_none(), "bit {bit}");
         }
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn a_clock_that_is_shifted_is_not_compared_with_the_machine_s() {
-        let proc = tempfile::tempdir().unwrap();
-        let write = |name: &str, text: String| {
-            let path = proc.path().join(name);
-            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
-        };
-        write("sys/kernel/random/boot_id", "first".into());
-        let [before, shifted, later] = [(0, 1), (900, 902), (900, 903)].map(|(shift, hours)| {
-            write("self/timens_offsets", format!("monotonic {} 0", shift * HOUR.as_secs()));
-            Uptime { time: hours * HOUR, ..Uptime::by(proc.path()).unwrap() }
-        });
-        assert_eq!([shifted.since(&before), later.since(&shifted)], [Duration::ZERO, HOUR]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -373,7 +373,7 @@ mod tests {
         std::mem::forget(relay_disk::Draft::new(&folder.path().join("any"), Readers::Owner).unwrap());
         fs::write(folder.path().join("a-note.jsonl"), "").unwrap();
         let files_after = |time| {
-            store.tidy(SystemTime::now() + time, |_| time);
+            store.tidy(relay_clock::date() + time, |_| time);
             fs::read_dir(folder.path()).unwrap().count()
         };
         assert_eq!(
@@ -387,7 +387,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = store(folder.path(), true);
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
-        let (start, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let (start, started) = (relay_clock::date(), tokio::time::Instant::now());
         let date = move || {
             let is_right = (Duration::from_secs(300)..2 * TIDY_EVERY).contains(&started.elapsed());
             start + started.elapsed() + if is_right { Duration::ZERO } else { 10 * KEPT_FOR }
@@ -402,9 +402,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_response_that_was_stored_before_the_date_was_put_right_outlasts_a_restart() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, right) = (store(folder.path(), true), SystemTime::now() + 10 * KEPT_FOR);
+        let (store, right) = (store(folder.path(), true), relay_clock::date() + 10 * KEPT_FOR);
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
-        let (wrong, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let (wrong, started) = (relay_clock::date(), tokio::time::Instant::now());
         let date = move || (if started.elapsed().as_secs() < 30 { wrong } else { right }) + started.elapsed();
         let tidying = tokio::spawn(store.clone().keep_tidy(date));
         tokio::time::sleep(Duration::from_secs(60)).await;
@@ -420,9 +420,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn so_it_does_one_that_comes_right_after_the_date_was_put_right() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, right) = (store(folder.path(), true), SystemTime::now() + 10 * KEPT_FOR);
+        let (store, right) = (store(folder.path(), true), relay_clock::date() + 10 * KEPT_FOR);
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
-        let (wrong, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let (wrong, started) = (relay_clock::date(), tokio::time::Instant::now());
         let date = move || (if started.elapsed().as_secs() < 31 { wrong } else { right }) + started.elapsed();
         let tidying = tokio::spawn(store.clone().keep_tidy(date));
         tokio::time::sleep(Duration::from_secs(36)).await;
@@ -441,7 +441,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_date_that_leaps_between_two_gateways_or_in_many_small_steps_removes_no_response() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, start) = (store(folder.path(), true), SystemTime::now());
+        let (store, start) = (store(folder.path(), true), relay_clock::date());
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
         let started = tokio::time::Instant::now();
         run_for(2 * TIDY_EVERY, &store, || start + 1000 * started.elapsed()).await;
@@ -456,7 +456,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_response_expires_on_a_gateway_that_is_killed_every_few_seconds() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, start) = (store(folder.path(), true), SystemTime::now());
+        let (store, start) = (store(folder.path(), true), relay_clock::date());
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
         let (mut ages, started) = (Ages::new(folder.path().join("ages")), tokio::time::Instant::now());
         ages.update(store.names().unwrap(), None);

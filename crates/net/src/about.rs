@@ -5,7 +5,7 @@
 //! gossiped, because only people want them.
 
 use std::io;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::StreamProtocol;
@@ -72,7 +72,7 @@ impl About {
             protocol: PROTOCOL.to_string(),
             release: env!("CARGO_PKG_VERSION").into(),
             name,
-            started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            started_ms: relay_clock::unix_time().as_millis() as u64,
             ..About::default()
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{LazyLock, Mutex, MutexGuard};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use relay_protocol::SourceIp;
 
@@ -30,7 +30,7 @@ pub fn clock_offset() -> MutexGuard<'static, ClockOffset> {
 
 /// By this machine's own clock.
 pub fn unix_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    relay_clock::unix_time().as_secs()
 }
 
 /// The date that each address reported. Only nodes that this one chose to dial are listened to.

@@ -71,6 +71,7 @@ pub fn run_part(
     dir: &Path,
     progress: impl FnMut(&Status),
 ) -> Result<(), Error> {
+    #[expect(clippy::disallowed_methods, reason = "the lab's hosts agree on a start by their dates")]
     let late = part.start_at.elapsed().ok();
     if let Some(late) = late.filter(|_| part.host().runs.contains(&Kind::Clients)) {
         return Err(Error::TooLate(late));

@@ -1,7 +1,7 @@
 //! What changes for a run that is one host's part of a larger one.
 
 use std::net::SocketAddr;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use super::Error;
 use crate::edge::{self, Network};
@@ -16,9 +16,10 @@ pub(super) const PULSE: Duration = Duration::from_millis(100);
 pub(super) const LINGER: Duration = Duration::from_secs(2);
 
 /// The common start on this machine's monotonic clock. It is negative if the machine has since been booted.
+#[expect(clippy::disallowed_methods, reason = "the lab's hosts agree on a start by their dates")]
 pub(super) fn start(part: &Part) -> i64 {
     let now = edge::now() as i64;
-    match part.start_at.duration_since(SystemTime::now()) {
+    match part.start_at.duration_since(relay_clock::date()) {
         Ok(ahead) => now + ahead.as_nanos() as i64,
         Err(behind) => now - behind.duration().as_nanos() as i64,
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -145,7 +145,7 @@ fn lab(dir: &Path, line: &str) -> Command {
 }
 
 fn since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+    relay_clock::unix_time()
 }
 
 /// Killed when dropped, and its nodes with it.

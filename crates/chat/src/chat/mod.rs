@@ -28,7 +28,6 @@ use crate::{ChatModel, InputError, Model};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 use std::collections::BTreeSet;
-use std::time::SystemTime;
 
 pub use answer_format::AnswerFormat;
 pub(crate) use call_format::{ArgumentTags, CallFormat, Nesting};
@@ -84,7 +83,7 @@ impl Default for Chat {
             response_format: ResponseFormat::Text,
             continue_final_message: false,
             chat_template_kwargs: Map::new(),
-            created: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            created: relay_clock::unix_time().as_secs(),
         }
     }
 }

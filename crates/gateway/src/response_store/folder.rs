@@ -99,7 +99,7 @@ impl Folder {
         if self.unmigrated(key)?.is_none() {
             return Ok(());
         }
-        let date = fs::metadata(self.file(key))?.modified()?;
+        let date = relay_clock::file_date(&fs::metadata(self.file(key))?)?;
         self.draft(key, &line, &self.chunks(key.owner).lacking(all))?.dated(date).replace()
     }
 

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::thread;
-use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -167,7 +166,7 @@ fn whichever_responses_are_deleted_or_expire_the_others_stay_whole_and_nothing_e
         let age = |name: &str| KEPT_FOR * u32::from(gone.file(&folder).ends_with(name));
         match gone.id % 2 {
             0 => store.remove(ADA, &gone.name()).unwrap(),
-            _ => store.tidy(SystemTime::now() + 10 * KEPT_FOR, age),
+            _ => store.tidy(relay_clock::date() + 10 * KEPT_FOR, age),
         }
         assert_eq!(gone.check(&store), Err("not_found"));
         turns.iter().for_each(|turn| turn.check(&store).unwrap());
@@ -254,7 +253,7 @@ fn a_made_up_key_that_fills_its_room_shuts_no_other_out() {
 async fn a_large_owner_s_chunks_go_within_seconds_or_as_soon_as_their_room_is_wanted() {
     let folder = tempdir().unwrap();
     let store = ResponseStore { most_bytes: 2 * SWEPT_AT_ONCE_BYTES, ..open(&folder) };
-    tokio::spawn(store.clone().keep_tidy(SystemTime::now));
+    tokio::spawn(store.clone().keep_tidy(relay_clock::date));
     tokio::time::sleep(10 * TIDY_EVERY).await;
     store.with_quota(|quota| quota.add(ADA, store.most_bytes - 200_000));
     let [first, second] = [1, 2].map(|id| Turn::after(&[], id, 40_000));
@@ -272,8 +271,11 @@ async fn a_large_owner_s_chunks_go_within_seconds_or_as_soon_as_their_room_is_wa
 fn a_migration_that_cannot_write_loses_nothing_and_a_later_one_keeps_the_dates() {
     let folder = tempdir().unwrap();
     let (store, turns) = (open(&folder), branches(20, 6000, |turn| turn.stored_whole(&folder)));
-    let dates =
-        || Vec::from_iter(turns.iter().map(|it| it.file(&folder).metadata().unwrap().modified().unwrap()));
+    let dates = || {
+        Vec::from_iter(
+            turns.iter().map(|it| relay_clock::file_date(&it.file(&folder).metadata().unwrap()).unwrap()),
+        )
+    };
     let (before, in_the_way) = (dates(), Folder::new(folder.path().into()).chunks(ADA).0);
     fs::write(&in_the_way, "").unwrap();
     assert!(!store.migrate_all());

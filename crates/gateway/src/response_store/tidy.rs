@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::folder::Key;
 use super::{Owner, ResponseStore};
-use crate::response_ages::{Ages, Uptime};
+use crate::response_ages::Ages;
 
 /// As with OpenAI. Before that, only its owner removes a response.
 pub const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -38,7 +38,7 @@ impl ResponseStore {
             let (store, now) = (self.clone(), date());
             let tidying = spawn_blocking(move || {
                 if let Some(names) = store.names() {
-                    ages.update(names, Uptime::now());
+                    ages.update(names, relay_clock::Uptime::now());
                 }
                 store.tidy(now, |name| ages.at_least(name));
                 ages
@@ -91,11 +91,12 @@ impl ResponseStore {
     }
 
     /// Removes what has had its time, and has the rest counted anew.
+    #[expect(clippy::disallowed_methods, reason = "the date only keeps a response beyond its proven age")]
     pub(super) fn tidy(&self, now: SystemTime, proven_age: impl Fn(&str) -> Duration) {
         let Some(folder) = &self.folder else { return };
         let listing = folder.list().unwrap_or_default();
         let remove_if_older = |path: &Path, time| {
-            let saved = fs::metadata(path).and_then(|file| file.modified());
+            let saved = fs::metadata(path).and_then(|file| relay_clock::file_date(&file));
             saved.is_ok_and(|saved| now.duration_since(saved).is_ok_and(|age| age >= time))
                 && fs::remove_file(path).is_ok()
         };

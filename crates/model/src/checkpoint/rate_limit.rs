@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use ureq::http::HeaderMap;
 
 /// The Hub's windows last five minutes. A server that asks for much longer has refused.
@@ -45,7 +45,8 @@ pub fn wait_asked(headers: &HeaderMap) -> Option<Duration> {
     let policies = values("ratelimit").flat_map(|list| list.split(',')).filter_map(reset);
     // This machine's clock may be wrong.
     let date = |text| httpdate::parse_http_date(text).ok();
-    let now = values("date").find_map(date).unwrap_or_else(SystemTime::now);
+    let now = values("date").find_map(date).unwrap_or_else(relay_clock::date);
+    #[expect(clippy::disallowed_methods, reason = "both dates are the server's, if it gives its own")]
     let until = |text| Some(date(text)?.duration_since(now).unwrap_or_default().as_secs());
     let plain = values("retry-after").chain(values("ratelimit-reset"));
     let plain = plain.filter_map(|it| it.trim().parse().ok().or_else(|| until(it)));

@@ -56,6 +56,7 @@ impl Checkpoint {
 
     /// Writes in the folder `notes` that this model is in use, and that the node which its user named has just said so, if it is `joined_at`. The swarm there
     /// has then left any other model.
+    #[expect(clippy::disallowed_methods, reason = "the week has yet to be counted by an `Age`")]
     pub fn note_swarm(&self, notes: &Path, joined_at: Option<&str>) -> io::Result<()> {
         let Some(store) = self.store_or_copies() else { return Ok(()) };
         let _ = store.notes.set(notes.into());
@@ -75,6 +76,7 @@ impl Checkpoint {
 
     /// Deletes the model that its swarm left first, if that was at least so long `ago`, but for parts that a running node uses.
     /// Says in which folder, if it has deleted anything.
+    #[expect(clippy::disallowed_methods, reason = "the week has yet to be counted by an `Age`")]
     pub fn delete_left_model(&self, ago: Duration) -> Option<PathBuf> {
         let store = self.store_or_copies()?;
         let left_at = |note: PathBuf| Some((note.metadata().ok()?.modified().ok()?, note));

@@ -58,8 +58,9 @@ impl Checkpoint {
     pub fn fetched_parts(&self) -> Vec<Part> {
         let Some(store) = self.store_or_copies() else { return Vec::new() };
         let mut parts = Vec::from_iter(self.manifest.parts().filter(|&part| self.has_begun(part)));
-        parts
-            .sort_by_cached_key(|&part| fs::metadata(store.path(part)).and_then(|file| file.modified()).ok());
+        parts.sort_by_cached_key(|&part| {
+            fs::metadata(store.path(part)).and_then(|file| relay_clock::file_date(&file)).ok()
+        });
         parts
     }
 

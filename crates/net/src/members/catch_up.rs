@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::{join, join_all, select};
 use libp2p::swarm::dial_opts::DialOpts;
@@ -41,8 +41,8 @@ pub(super) struct Freshness {
     is_kept_up: bool,
     /// Whether a peer waits, so that it is worth asking again and again.
     is_wanted: bool,
-    /// By the wall's clock, which unlike the monotonic one runs while a machine sleeps.
-    last_awake: Option<SystemTime>,
+    /// By [`relay_clock::since_boot`].
+    last_awake: Option<Duration>,
     /// How often it has been away. An answer counts only if it was asked for since the last time.
     pub absences: u32,
     answers: Answers,
@@ -64,7 +64,7 @@ impl Freshness {
         is_vouched_for || has_asked_all && (self.is_assumed || was_current || self.has_witnesses())
     }
 
-    pub fn on_awake(&mut self, now: SystemTime) {
+    pub fn on_awake(&mut self, now: Duration) {
         if self.last_awake.replace(now).is_some_and(|last| last + AWAY < now) {
             (self.absences, self.answers) = (self.absences + 1, Answers::default());
         }

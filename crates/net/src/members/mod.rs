@@ -17,7 +17,7 @@ use std::future::poll_fn;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 use std::{fmt, io};
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -184,7 +184,7 @@ impl Members {
     /// Whichever task runs first after a sleep finds out here that the process has been away.
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().expect("no holder of the lock panics");
-        state.freshness.on_awake(SystemTime::now());
+        state.freshness.on_awake(relay_clock::since_boot());
         state
     }
 }
@@ -222,5 +222,5 @@ fn sha256(bytes: &[u8]) -> [u8; 32] {
 }
 
 fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    relay_clock::unix_time().as_millis() as u64
 }

@@ -165,7 +165,7 @@ async fn a_peer_that_wakes_computes_nothing_until_two_members_have_answered() {
     let mut his = peer(bob, 2, &[&hers]).await;
     while !matches!(his.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
     drop(hers);
-    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    bob.state.lock().unwrap().freshness.on_awake(relay_clock::since_boot() + 2 * AWAY);
 
     let token = async || {
         let client = Client::start(options(eve, &[&his])).unwrap();

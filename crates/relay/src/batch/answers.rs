@@ -197,7 +197,7 @@ impl Held {
 }
 
 fn stamp(file: &File) -> io::Result<(u64, Option<SystemTime>)> {
-    file.metadata().map(|file| (file.len(), file.modified().ok()))
+    file.metadata().map(|file| (file.len(), relay_clock::file_date(&file).ok()))
 }
 
 #[cfg(test)]

@@ -1,11 +1,16 @@
 //! The files in which a peer keeps what it has done for each member: one for each day, which is never deleted.
+//!
+//! The date only names a file. None is replaced that has not been read.
 
-use std::fs;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, io};
 
 use data_encoding::HEXLOWER;
+use jiff::civil::Date;
 use relay_disk::Readers;
 use relay_net::{Counts, Day, Meter, NodeOptions, SwarmKey};
 use serde::{Deserialize, Serialize};
@@ -35,8 +40,9 @@ impl Daybook {
         let key = node.key.filter(|&key| SwarmKey::members(key).is_some())?;
         let folder =
             data.join(format!("use-{}-{}", key_hash(key), HEXLOWER.encode(&node.identity.id().0[..6])));
-        let days = (Day::first_of_last(Meter::MOST_DAYS).0..=Day::today().0).map(Day);
-        let days = days.filter_map(|day| Some((day, read(&file_of(&folder, day), output)?)));
+        let days = saved_days(&folder).into_iter().rev().take(Meter::KEPT_DAYS);
+        // One that cannot be read now is tried again before it is saved.
+        let days = days.filter_map(|day| Some((day, read(&file_of(&folder, day), output).ok()?)));
         Some(Daybook { meter: Meter::new(days.collect()), folder, has_warned: Arc::default(), output })
     }
 
@@ -52,37 +58,61 @@ impl Daybook {
     pub async fn save(self) {
         let _ = spawn_blocking(move || {
             let mut has_warned = self.has_warned.lock().expect("no holder of the lock panics");
-            self.meter.save_changes(|day, counts| {
-                let json = serde_json::to_vec(&Checked { members: counts.clone(), check: check(counts) });
-                let (file, json) = (file_of(&self.folder, day), json.expect("it is plain data"));
-                let saved = relay_disk::create_folder(&self.folder, Readers::Owner)
-                    .and_then(|()| relay_disk::replace(&file, &json, Readers::Owner));
-                if let (false, Err(error)) = (std::mem::replace(&mut *has_warned, saved.is_err()), &saved) {
-                    self.output.warn(format_args!("cannot keep members' use in {}: {error}", file.display()));
-                }
-                saved.is_ok()
-            });
+            let failure = Cell::new(None);
+            let failed = |day, error| failure.set(Some((day, error)));
+            self.meter.save_changes(
+                |day| read(&file_of(&self.folder, day), self.output).map_err(|error| failed(day, error)).ok(),
+                |day, counts| self.write(day, counts).map_err(|error| failed(day, error)).is_ok(),
+            );
+            let failure = failure.take();
+            if let (false, Some((day, error))) =
+                (std::mem::replace(&mut *has_warned, failure.is_some()), failure)
+            {
+                let file = file_of(&self.folder, day);
+                self.output.warn(format_args!("cannot keep members' use in {}: {error}", file.display()));
+            }
         })
         .await;
     }
+
+    fn write(&self, day: Day, counts: &Counts) -> io::Result<()> {
+        let json = serde_json::to_vec(&Checked { members: counts.clone(), check: check(counts) })?;
+        relay_disk::create_folder(&self.folder, Readers::Owner)?;
+        relay_disk::replace(&file_of(&self.folder, day), &json, Readers::Owner)
+    }
+}
+
+/// The earliest first.
+fn saved_days(folder: &Path) -> BTreeSet<Day> {
+    let day_of = |file: fs::DirEntry| {
+        let date: Date = file.file_name().to_str()?.strip_suffix(".json")?.parse().ok()?;
+        u16::try_from(date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24).ok().map(Day)
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(day_of).collect()
 }
 
 fn file_of(folder: &Path, day: Day) -> PathBuf {
     folder.join(format!("{}.json", date(day.start())))
 }
 
-fn read(file: &Path, output: Output) -> Option<Counts> {
-    let bytes = file.is_file().then(|| fs::read(file))?.unwrap_or_default();
+/// After an error the file must stay as it is.
+fn read(file: &Path, output: Output) -> io::Result<Counts> {
+    let bytes = match fs::metadata(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Counts::new()),
+        // A pipe would be waited for.
+        Ok(found) if !found.is_file() => return Err(io::Error::other("it is not a file")),
+        _ => fs::read(file)?,
+    };
     let whole = serde_json::from_slice(&bytes).ok().filter(|it: &Checked| it.check == check(&it.members));
     if whole.is_none() {
+        relay_disk::keep_copy(file, &file.with_added_extension("old"))?;
+        relay_disk::remove(file)?;
         output.warn(format_args!(
             "{} is damaged, so that day's use is counted from 0; it is kept as .old",
             file.display()
         ));
-        let _ = relay_disk::keep_copy(file, &file.with_added_extension("old"))
-            .and_then(|()| relay_disk::remove(file));
     }
-    whole.map(|it| it.members)
+    Ok(whole.map(|it| it.members).unwrap_or_default())
 }
 
 fn check(counts: &Counts) -> String {

@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Once;
 
-use jiff::ZonedDateTime;
+use jiff::Timestamp;
 use jiff::civil::Time;
+use jiff::tz::{Offset, TimeZone};
 
 /// From one time until another, by this machine's clock and time zone. It may pass midnight.
 #[derive(Clone, Copy)]
@@ -15,13 +17,46 @@ pub struct Hours {
 
 impl Hours {
     pub fn are_now(self) -> bool {
-        self.contain(ZonedDateTime::now().time())
+        self.contain(local_time())
     }
 
     fn contain(self, time: Time) -> bool {
         let (has_begun, has_ended) = (self.from <= time, self.until <= time);
         if self.from < self.until { has_begun && !has_ended } else { has_begun || !has_ended }
     }
+}
+
+/// The time of day that this machine's other programs show.
+fn local_time() -> Time {
+    static WARNING: Once = Once::new();
+    let now = Timestamp::try_from(relay_clock::date()).unwrap_or_default();
+    let offset = TimeZone::try_system().map(|zone| zone.to_offset(now)).ok().or_else(|| c_offset(now));
+    if offset.is_none() {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "--hours goes by UTC, since no time zone can be read; name one in TZ, such as Asia/Tokyo"
+            );
+        });
+    }
+    offset.unwrap_or(Offset::UTC).to_datetime(now).time()
+}
+
+/// The C library reads more ways of naming a zone, such as `posix/Asia/Tokyo` and `CET-1CEST`. Like jiff it takes one that it cannot
+/// read for UTC, so that answer says nothing.
+#[cfg(unix)]
+#[allow(unsafe_code, reason = "no safe crate asks the C library")]
+fn c_offset(now: Timestamp) -> Option<Offset> {
+    // SAFETY: zeros are a valid `tm`, both pointers outlive the call, and this program never changes its environment.
+    let seconds = unsafe {
+        let mut local: libc::tm = std::mem::zeroed();
+        libc::localtime_r(&(now.as_second() as _), &mut local).as_ref()?.tm_gmtoff
+    };
+    Offset::from_seconds(i32::try_from(seconds).ok().filter(|&seconds| seconds != 0)?).ok()
+}
+
+#[cfg(not(unix))]
+fn c_offset(_: Timestamp) -> Option<Offset> {
+    None
 }
 
 impl FromStr for Hours {

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
 use std::{fs, io};
 
 use relay_disk::Readers;
@@ -68,7 +67,7 @@ fn save(folder: &Path, peers: &[&JoinAddress]) -> io::Result<()> {
             let _ = fs::File::options()
                 .append(true)
                 .open(path)
-                .and_then(|file| file.set_modified(SystemTime::now()));
+                .and_then(|file| file.set_modified(relay_clock::date()));
         } else {
             changed.push((name, address));
         }
@@ -95,7 +94,9 @@ fn newest_first(folder: &Path) -> Vec<PathBuf> {
     files.retain(|file| {
         format!("/ip4/0.0.0.0/tcp/0/p2p/{}", file.file_name().display()).parse::<JoinAddress>().is_ok()
     });
-    files.sort_by_cached_key(|file| Reverse(file.metadata().and_then(|about| about.modified()).ok()));
+    files.sort_by_cached_key(|file| {
+        Reverse(file.metadata().and_then(|about| relay_clock::file_date(&about)).ok())
+    });
     files.iter().map(fs::DirEntry::path).collect()
 }
 

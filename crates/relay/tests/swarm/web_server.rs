@@ -132,7 +132,8 @@ impl State {
             return refuse(stream, 403);
         }
         let file = fs::read(self.dir.join(name))?;
-        let mut headers = format!("etag: \"{:?}\"\r\n", fs::metadata(self.dir.join(name))?.modified()?);
+        let mut headers =
+            format!("etag: \"{:?}\"\r\n", relay_clock::file_date(&fs::metadata(self.dir.join(name))?)?);
         let (status, body) = match request.range.as_ref().and_then(|range| range.split_once('-')) {
             Some((first, last)) => {
                 let (first, last) = (first.parse().unwrap(), last.parse().unwrap_or(file.len() - 1));

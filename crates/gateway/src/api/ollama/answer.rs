@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
@@ -114,7 +114,7 @@ impl<const IS_CHAT: bool> Answering<IS_CHAT> {
     }
 
     fn part(&self, Parts { text, thoughts, .. }: &Parts) -> Value {
-        let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+        let now = humantime::format_rfc3339_millis(relay_clock::date()).to_string();
         let mut json = json!({"model": self.model, "created_at": now, "done": false});
         let words = if IS_CHAT {
             json["message"] = json!({"role": "assistant", "content": text});

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 
 /// What a file held.
 pub enum Opened<T> {
+    /// With a checksum that is right.
     Sealed(T),
     /// As releases wrote it that had no checksum.
     Unsealed(T),
@@ -29,6 +30,7 @@ pub fn open<T: DeserializeOwned>(name: &str, first_field: &str, line: &[u8]) -> 
     }
 }
 
+/// The error for a file that fails its checksum.
 pub fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "its file is damaged")
 }
