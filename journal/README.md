@@ -153,7 +153,8 @@ Read these first, in this order.
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
 | [one-clock](one-clock.md) | dates are labels; lengths of time and ages come from one crate, which Clippy enforces |
-| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits; a model goes once its address answers with another |
+| [a-volunteer-s-week](a-volunteer-s-week.md) | a paused peer starts again in place and waits |
+| [deleting-weights](deleting-weights.md) | files are known by their hashes; a model is left when no known node may run it |
 | [members](members.md) | a certificate in each invitation; removals are only ever added; whose word a peer needs after an absence |
 | [promises-collective](promises-collective.md) | removals, pauses and upgrades in a swarm of 50, and what 950f130b stored, checked from outside |
 | [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -138,47 +139,106 @@ def test_it_holds_and_keeps_only_what_its_disk_allows(swarm, models, tmp_path):
     assert refused.value.returncode == 2 and b"--disk" in refused.value.stderr
 
 
+def founder_at(swarm, model, earlier=None):
+    """A founder at an address of its own, or in place of an earlier node."""
+    if earlier:
+        earlier.kill()
+    return swarm.keep(Process(f"serve --model {model} --span 0 --listen {socket_of(earlier) if earlier else f'{OWN_IP}:0'}"))
+
+
+def socket_of(node):
+    return f"{OWN_IP}:{node.address.split('/')[4]}"
+
+
+def the_store(weights):
+    [store] = {part.parent for part in weights.glob("*/*")}
+    return store
+
+
 def test_only_a_model_that_its_swarm_has_left_makes_way_and_nobody_else_s_files(swarm, models, tmp_path):
-    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
+    first, weights = founder_at(swarm, models[0]), tmp_path / "weights"
     volunteer(swarm, first, weights)
-    [old] = {part.parent for part in weights.glob("*/*")}
-    parts, limit = set(old.iterdir()), f"--disk {size(weights) * 3 // 2}"
+    old = the_store(weights)
+    parts, limit = set(old.iterdir()), size(weights) * 3 // 2
     others = [old / "notes.txt", old / "block-1.bak", weights / "0123456789abcdef" / "block-0"]
     for file in others:
         file.parent.mkdir(exist_ok=True)
         file.write_text("mine")
 
-    another_swarm = swarm.keep(Process(f"serve --model {models[1]} --span 0"))
-    with pytest.raises(subprocess.CalledProcessError) as refused:
-        run("serve", "--join", another_swarm.address, "--weights", weights, *limit.split())
-    assert b"no room" in refused.value.stderr and all(part.exists() for part in parts)
+    start, end = volunteer(swarm, founder_at(swarm, models[1]), weights, f"--disk {limit}")
+    assert 2 <= end - start <= 4 and size(weights) <= limit and all(part.exists() for part in parts)
 
-    first.kill()
-    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
-    assert volunteer(swarm, second, weights, limit) == [0, 9]
+    assert volunteer(swarm, founder_at(swarm, models[1], first), weights, f"--disk {limit}") == [0, 9]
     assert not any(part.exists() for part in parts) and all(file.read_text() == "mine" for file in others)
 
 
-def test_with_room_to_spare_a_left_model_goes_after_a_week(swarm, models, tmp_path):
-    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
-    volunteer(swarm, first, weights)
-    [old] = {part.parent for part in weights.glob("*/*")}
-    first.kill()
-    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
-    volunteer(swarm, second, weights)
-    assert (old / "block-0").exists()
-    os.utime(tmp_path / f"cache/relay/models/{old.name}.left", (0, time.time() - 8 * 24 * 3600))
-    swarm.keep(Process(f"serve --join {second.address} --weights {weights}"))
-    until(lambda: not old.exists())
+def test_a_user_s_files_that_are_named_like_parts_outlast_a_left_model(swarm, models, tmp_path):
+    first, weights = founder_at(swarm, models[0]), tmp_path / "weights"
+    volunteer(swarm, first, weights, "--blocks 1..7")
+    old = the_store(weights)
+    # One has the place and the length of a block that was stored.
+    hers = {"block-99": b"mine", "embedding": b"mine", "ends": b"", "block-3": b"m" * (old / "block-3").stat().st_size}
+    for name, content in hers.items():
+        (old / name).write_bytes(content)
+    assert volunteer(swarm, founder_at(swarm, models[1], first), weights, "--disk 600kB") == [0, 9]
+    assert {file.name: file.read_bytes() for file in old.iterdir()} == hers
 
 
-def test_a_user_s_file_that_is_named_like_a_block_outlasts_a_left_model(swarm, models, tmp_path):
-    first, weights = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0")), tmp_path / "weights"
-    volunteer(swarm, first, weights)
-    [old] = {part.parent for part in weights.glob("*/*")}
-    limit = f"--disk {size(weights) * 3 // 2}"
-    (old / "block-99").write_text("mine")
+def test_a_user_s_file_does_not_make_room_for_other_blocks_of_the_same_model(swarm, models, tmp_path):
+    founder, weights = founder_at(swarm, models[0]), tmp_path / "weights"
+    volunteer(swarm, founder, weights, "--blocks 1..3")
+    hers = the_store(weights) / "block-0"
+    hers.write_text("mine")
+    os.utime(hers, (0, 0))
+    volunteer(swarm, founder, weights, f"--blocks 4..6 --disk {size(weights) * 7 // 4}")
+    assert hers.read_text() == "mine"
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_a_model_stays_while_a_peer_that_is_remembered_may_run_it(swarm, models, tmp_path, is_private):
+    weights, key = tmp_path / "weights", f"--swarm-key {tmp_path}/key" if is_private else ""
+    run("key", tmp_path / "key")
+    first = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0 {key}"))
+    ben = swarm.keep(Process(f"serve --join {first.address} --span 0 --listen {OWN_IP}:0 {key}"))
+    ada = swarm.keep(Process(f"serve --join {first.address} --weights {weights} {key}"))
+    ada.until("serving")
+    until(lambda: any(f'"{socket_of(ben)}"' in file.read_text() for file in tmp_path.glob("cache/relay/relay-stores/*/*.json")))
+    ada.kill()
+    parts = list(weights.glob("*/*"))
+
+    second = founder_at(swarm, models[1], first)
+    ada = swarm.keep(Process(f"serve --join {second.address} --weights {weights} --blocks 0..9 --disk 600kB"))
+    until(lambda: "taken by other models" in ada.stderr())
+    assert all(part.exists() for part in parts)
+    ben.kill()
+    ada.until("serving")
+    assert not any(part.exists() for part in parts)
+
+
+def test_a_model_is_left_whichever_of_the_named_nodes_says_so(swarm, models, tmp_path):
+    first, weights = founder_at(swarm, models[0]), tmp_path / "weights"
+    other = swarm.keep(Process(f"serve --join {first.address} --span 0 --listen {OWN_IP}:0"))
+    serve = f"serve --join {socket_of(first)},{socket_of(other)} --weights {weights} --disk 600kB"
+    other.kill()
+    ada = swarm.keep(Process(serve))
+    ada.until("serving")
+    ada.child.terminate()
+    ada.child.wait()
     first.kill()
-    second = swarm.keep(Process(f"serve --model {models[1]} --span 0 --listen {OWN_IP}:{first.address.split('/')[4]}"))
-    assert volunteer(swarm, second, weights, limit) == [0, 9]
-    assert [(file.name, file.read_text()) for file in old.iterdir()] == [("block-99", "mine")]
+    founder_at(swarm, models[1], other)
+    assert swarm.keep(Process(serve)).until("serving")["blocks"] == [0, 9]
+
+
+def test_two_peers_that_fetch_at_once_stay_within_the_disk_that_they_share(swarm, models, tmp_path):
+    weights, limit = tmp_path / "weights", 600_000
+    founders = [founder_at(swarm, model) for model in models]
+    # The first is far from done when the second begins.
+    serve = lambda founder: f"serve --join {founder.address} --weights {weights} --blocks 0..8 --disk {limit} --bandwidth 1"
+    first = swarm.keep(Process(serve(founders[0])))
+    until(lambda: any(weights.glob("*/block-*")))
+    first.child.send_signal(signal.SIGSTOP)
+    second = swarm.keep(Process(serve(founders[1])))
+    until(lambda: "taken by other models" in second.stderr())
+    first.child.send_signal(signal.SIGCONT)
+    first.until("serving")
+    assert size(weights) <= limit and second.child.poll() is None

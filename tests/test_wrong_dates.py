@@ -1,10 +1,13 @@
 """A machine's date may be wrong at a start, and may be set at any moment. That costs nothing."""
 
 import json
+import os
 import subprocess
+import time
 
 import pytest
 from harness import ENVIRONMENT, MODEL, Process, run, until
+from test_week import founder_at
 
 DAY = 24 * 3600
 SHIFTED_DATE = """
@@ -92,3 +95,24 @@ def test_a_step_of_the_date_does_not_stop_a_member_s_peer(swarm, date, tmp_path)
     stop(founder)
     date.set(45)
     assert complete() == before
+
+
+@pytest.mark.parametrize("days_ahead", [(-30, 0), (0, 30)])
+def test_no_date_ends_the_week_of_a_left_model(swarm, date, tmp_path, days_ahead):
+    def serve(founder):
+        peer = swarm.keep(date.start(f"serve --join {founder.address} --weights {tmp_path}/weights"))
+        peer.until("serving")
+        return peer
+
+    for blocks in (8, 9):
+        run("export", tmp_path / f"model{blocks}", "--model", f"seeded:{blocks}")
+    first = founder_at(swarm, tmp_path / "model8")
+    stop(serve(first))
+    parts = list(tmp_path.glob("weights/*/*"))
+    second = founder_at(swarm, tmp_path / "model9", first)
+    for days in days_ahead:
+        date.set(days * DAY)
+        stop(serve(second))
+        for file in tmp_path.glob("cache/relay/*/**/*"):
+            os.utime(file, (0, time.time() + days * DAY))
+    assert parts and all(part.exists() for part in parts)

@@ -10,6 +10,6 @@
 
 **Fix.** The note lists the model's parts, and only those are deleted.
 
-**Test.** `a_user_s_file_that_is_named_like_a_block_outlasts_a_left_model` in `tests/test_week.py`.
+**Test.** `test_a_user_s_files_that_are_named_like_parts_outlast_a_left_model` in `tests/test_week.py`.
 
 **Cost.** None.

@@ -37,8 +37,8 @@ pub enum NetError {
     OtherModel { ours: String, theirs: String },
     #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
     NoWeights(Part),
-    #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept))]
-    NoRoom { span: Span, kept: Option<Part>, source: Box<ModelError> },
+    #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept, *.others_bytes))]
+    NoRoom { span: Span, kept: Option<Part>, others_bytes: u64, source: Box<ModelError> },
     #[error("cannot listen on {address}; choose another with --listen")]
     Listen { address: SocketAddr, source: io::Error },
     #[error("cannot keep an identity in {}; fix or delete it, or choose another --data", path.display())]
@@ -85,11 +85,15 @@ fn who_upgrades(ours_is: Option<Ordering>) -> &'static str {
     }
 }
 
-fn why_kept(kept: Option<Part>) -> String {
-    kept.map(|part| {
+fn why_kept(kept: Option<Part>, others_bytes: u64) -> String {
+    let own = kept.map(|part| {
         format!(", and {part} stays on it, since it is in use or no other node has shown that it has a copy")
-    })
-    .unwrap_or_default()
+    });
+    let others = (others_bytes > 0).then(|| {
+        let size = bytesize::ByteSize(others_bytes).display().si();
+        format!(", and {size} are taken by other models, which a swarm may still run")
+    });
+    own.into_iter().chain(others).collect()
 }
 
 impl NetError {

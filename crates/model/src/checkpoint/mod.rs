@@ -109,6 +109,11 @@ impl Checkpoint {
         self.hash
     }
 
+    /// What the folder is called that has the parts of the checkpoint with this hash.
+    pub fn store_name(hash: [u8; 32]) -> String {
+        blake3::Hash::from(hash).to_hex()[..16].into()
+    }
+
     /// The manifest, as [`fetched`](Self::fetched) takes it.
     pub fn manifest_bytes(&self) -> &[u8] {
         &self.manifest_bytes

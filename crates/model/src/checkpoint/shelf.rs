@@ -1,19 +1,15 @@
-//! The folder in which several models' stores lie side by side: how much they may take, and which of them may go.
+//! The folder in which several models' stores lie side by side: how much they may take together.
 //!
-//! In a folder of notes, a store's `NAME.joined` has the address at which its swarm was joined, and then its model's parts, a line each. When another
-//! model is found there, the note is renamed `NAME.left`. Only such a store is deleted with no proof of another copy, and of its files only those parts.
+//! Other models' parts count by their files' lengths. So a process that has a limit *claims* the room for a whole span at once, by
+//! giving the files nearly their full lengths, and those who share the folder take turns at that.
 
-use super::{Checkpoint, Chunk, Store, part_lock};
+use super::{Checkpoint, Chunk, Store};
 use crate::Part;
-use relay_disk::Readers;
+use relay_disk::Turn;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
-
-const JOINED: &str = "joined";
-const LEFT: &str = "left";
 
 impl Checkpoint {
     /// What a holder of `blocks` keeps on its disk.
@@ -28,102 +24,67 @@ impl Checkpoint {
 
     /// Whether the stores take more than that, as they may from earlier runs.
     pub fn is_over_disk_limit(&self) -> bool {
-        self.store_or_copies().is_some_and(|store| self.check_limit(store, None).is_err())
+        self.store_or_copies().is_some_and(|store| self.check_limit(store, &[]).is_err())
+    }
+
+    /// What the stores beside this one take, or have claimed.
+    pub fn others_bytes(&self) -> u64 {
+        let Some(own) = self.store_or_copies().map(Store::folder) else { return 0 };
+        let is_other = |folder: &PathBuf| {
+            let name = folder.file_name().unwrap_or_default();
+            Some(name.len()) == own.file_name().map(|own| own.len())
+                && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit)
+                && folder != own
+        };
+        let stores = own.parent().into_iter().flat_map(entries).filter(is_other);
+        // A claim lacks its last byte.
+        stores.flat_map(|store| entries(&store)).filter_map(|file| Some(length_of_part(&file)? + 1)).sum()
+    }
+
+    /// A length that tells a claim both from a whole part and from anybody else's file.
+    pub(super) fn claimed_bytes(&self, part: Part) -> u64 {
+        self.manifest.part(part).bytes.saturating_sub(1)
     }
 
     pub(super) fn write_to(&self, store: &Store, chunk: Chunk, bytes: &[u8]) -> io::Result<()> {
-        store.write(chunk, bytes, || self.check_limit(store, Some(chunk.part)))
+        store.write(chunk, bytes, || self.claim_room(store, chunk.part))
+    }
+
+    /// For `part`, and for all that are wanted with it. Two peers that each had room for half a span would both wait for good.
+    fn claim_room(&self, store: &Store, part: Part) -> io::Result<()> {
+        let Some(shelf) = store.limit.get().and(store.folder().parent()) else { return Ok(()) };
+        let (_turn, parts) = (Turn::take(shelf), [store.wanted(), vec![part]].concat());
+        if !parts.iter().all(|&part| self.has_begun(part)) {
+            self.check_limit(store, &parts)?;
+        }
+        for part in parts {
+            let (path, bytes) = (store.path(part), self.claimed_bytes(part));
+            if !fs::metadata(&path).is_ok_and(|file| file.len() >= bytes) {
+                File::options().write(true).create(true).truncate(false).open(path)?.set_len(bytes)?;
+            }
+        }
+        Ok(())
     }
 
     /// A part of this model counts in full once it is begun.
-    fn check_limit(&self, store: &Store, new: Option<Part>) -> io::Result<()> {
-        let Some(&limit) = store.limit.get().filter(|_| new.is_none_or(|part| !self.has_begun(part))) else {
-            return Ok(());
-        };
-        let own = self.manifest.parts().filter(|&part| Some(part) == new || self.has_begun(part));
-        let stores = others(store, store.folder().parent(), "");
-        let others = stores
-            .iter()
-            .flat_map(|folder| parts_in(folder))
-            .filter_map(|part| Some(part.metadata().ok()?.len()));
-        let bytes: u64 = own.map(|part| self.manifest.part(part).bytes).chain(others).sum();
+    fn check_limit(&self, store: &Store, new: &[Part]) -> io::Result<()> {
+        let Some(&limit) = store.limit.get() else { return Ok(()) };
+        let own = self.manifest.parts().filter(|part| new.contains(part) || self.has_begun(*part));
+        let bytes = own.map(|part| self.manifest.part(part).bytes).sum::<u64>() + self.others_bytes();
         if bytes <= limit {
             return Ok(());
         }
         let problem = format!("all models' weights there would take {bytes} bytes, and {limit} are allowed");
         Err(io::Error::new(io::ErrorKind::QuotaExceeded, problem))
     }
-
-    /// Writes in the folder `notes` that this model is in use, and that the node which its user named has just said so, if it is `joined_at`. The swarm there
-    /// has then left any other model.
-    #[expect(clippy::disallowed_methods, reason = "the week has yet to be counted by an `Age`")]
-    pub fn note_swarm(&self, notes: &Path, joined_at: Option<&str>) -> io::Result<()> {
-        let Some(store) = self.store_or_copies() else { return Ok(()) };
-        let _ = store.notes.set(notes.into());
-        let own = notes.join(store.folder().file_name().unwrap_or_default()).with_extension(JOINED);
-        let _ = fs::rename(own.with_extension(LEFT), &own);
-        let Some(address) = joined_at else { return Ok(()) };
-        let names_address = |note: &PathBuf| lines_of(note).first().is_some_and(|line| line == address);
-        for note in others(store, Some(notes), JOINED).into_iter().filter(names_address) {
-            File::options().write(true).open(&note)?.set_modified(SystemTime::now())?;
-            fs::rename(&note, note.with_extension(LEFT))?;
-        }
-        relay_disk::create_folder(notes, Readers::Usual)?;
-        let lines =
-            Vec::from_iter([address.into()].into_iter().chain(self.manifest.parts().map(Store::name)));
-        relay_disk::update(&own, lines.join("\n").as_bytes(), Readers::Usual)
-    }
-
-    /// Deletes the model that its swarm left first, if that was at least so long `ago`, but for parts that a running node uses.
-    /// Says in which folder, if it has deleted anything.
-    #[expect(clippy::disallowed_methods, reason = "the week has yet to be counted by an `Age`")]
-    pub fn delete_left_model(&self, ago: Duration) -> Option<PathBuf> {
-        let store = self.store_or_copies()?;
-        let left_at = |note: PathBuf| Some((note.metadata().ok()?.modified().ok()?, note));
-        let mut notes =
-            Vec::from_iter(others(store, Some(store.notes.get()?), LEFT).into_iter().filter_map(left_at));
-        notes.sort();
-        notes.retain(|(at, _)| at.elapsed().unwrap_or_default() >= ago);
-        notes.into_iter().find_map(|(_, note)| {
-            let folder = store.folder().with_file_name(note.file_stem()?);
-            let listed = lines_of(&note);
-            let is_listed = |part: &PathBuf| listed.iter().skip(1).any(|name| part.ends_with(name));
-            let parts = || parts_in(&folder).into_iter().filter(is_listed);
-            let delete =
-                |part: &PathBuf| part_lock::exclusive(part).and_then(|_lock| part_lock::delete(part)).is_ok();
-            let deleted = parts().filter(delete).count();
-            if parts().next().is_none() {
-                let _ = (fs::remove_dir(&folder), fs::remove_file(note));
-            }
-            (deleted > 0).then_some(folder)
-        })
-    }
 }
 
-/// The other stores in `folder`, or their notes with this `extension`.
-fn others(store: &Store, folder: Option<&Path>, extension: &str) -> Vec<PathBuf> {
-    let own = store.folder().file_name().unwrap_or_default();
-    let is_wanted = |path: &PathBuf| {
-        let name = path.file_stem().unwrap_or_default();
-        let is_store = name.len() == own.len() && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit);
-        is_store && name != own && path.extension().unwrap_or_default() == extension
-    };
-    folder.into_iter().flat_map(entries).filter(is_wanted).collect()
-}
-
-fn lines_of(note: &Path) -> Vec<String> {
-    fs::read_to_string(note).unwrap_or_default().lines().map(String::from).collect()
-}
-
-fn parts_in(folder: &Path) -> Vec<PathBuf> {
-    let is_part = |path: &PathBuf| {
-        let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
-        let block = name.rsplit('-').next().and_then(|index| index.parse().ok()).map(Part::Block);
-        let is_named =
-            [Part::Embedding, Part::Ends].into_iter().chain(block).any(|it| Store::name(it) == name);
-        is_named && path.symlink_metadata().is_ok_and(|it| it.is_file())
-    };
-    entries(folder).filter(is_part).collect()
+/// `None` unless it is a file that is named like a part.
+fn length_of_part(path: &Path) -> Option<u64> {
+    let name = path.file_name()?.to_str()?;
+    let block = name.rsplit('-').next().and_then(|index| index.parse().ok()).map(Part::Block);
+    let is_named = [Part::Embedding, Part::Ends].into_iter().chain(block).any(|it| Store::name(it) == name);
+    path.symlink_metadata().ok().filter(|file| is_named && file.is_file()).map(|file| file.len())
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

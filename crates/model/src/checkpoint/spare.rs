@@ -2,6 +2,8 @@
 //!
 //! A part is locked before another node is asked to prove that it has it, and no proof is given from a locked part. So of
 //! any nodes that delete a part, the last to lock it had its proof from a node that keeps it.
+//!
+//! A name shows nothing. A file is given up only if the manifest's hashes show weights in it, or if we have begun it.
 
 use super::{Checkpoint, Chunk, Origin, part_lock};
 use crate::Part;
@@ -66,8 +68,33 @@ impl Checkpoint {
 
     /// `None` if some process has reserved the part, or it is not in the store.
     pub fn lock_spare(&self, part: Part) -> Option<SparePart> {
-        let path = self.store_or_copies()?.path(part);
+        let path = self.store_or_copies().filter(|_| self.is_ours(part))?.path(part);
         Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
+    }
+
+    /// What [`delete_stored`](Self::delete_stored) would take from [`others_bytes`](Self::others_bytes).
+    pub fn spare_bytes(&self) -> u64 {
+        let spares = self.manifest.parts().filter_map(|part| self.lock_spare(part));
+        spares.filter_map(|spare| Some(spare.file.metadata().ok()?.len() + 1)).sum()
+    }
+
+    /// Deletes all parts that no process needs, whether or not they are the last copy. Says how many have gone, and how many are left.
+    pub fn delete_stored(&self) -> (usize, usize) {
+        let delete = |&part: &Part| self.lock_spare(part).is_some_and(|spare| spare.delete().is_ok());
+        let deleted = self.manifest.parts().filter(delete).count();
+        let _only_if_empty = self.store_or_copies().map(|store| fs::remove_dir(store.folder()));
+        (deleted, self.manifest.parts().filter(|&part| self.is_ours(part)).count())
+    }
+
+    /// Whether the file in the place of `part` is one that a fetch or a copy has left.
+    fn is_ours(&self, part: Part) -> bool {
+        let Some(store) = self.store_or_copies() else { return false };
+        let Ok(file) = fs::symlink_metadata(store.path(part)) else { return false };
+        let has_weights =
+            || self.manifest.chunks(part).into_iter().any(|it| self.read_stored(store, it).is_some());
+        file.is_file()
+            && file.len() <= self.manifest.part(part).bytes
+            && (file.len() == self.claimed_bytes(part) || store.is_torn(part) || has_weights())
     }
 
     /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is neither deleted nor about to be.

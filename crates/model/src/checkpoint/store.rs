@@ -1,6 +1,6 @@
 //! The chunks that this machine has fetched.
 
-use super::{Chunk, Part, part_lock};
+use super::{Checkpoint, Chunk, Part, part_lock};
 use positioned_io::{ReadAt, WriteAt};
 use relay_disk::Readers;
 use std::fs::{File, OpenOptions};
@@ -21,8 +21,10 @@ pub struct Store {
     folder: PathBuf,
     /// The most bytes that it and the stores beside it may take.
     pub limit: OnceLock<u64>,
-    /// The folder that says which of those their swarms have left.
-    pub notes: OnceLock<PathBuf>,
+    /// The parts that this process has last [reserved](Self::reserve), whether or not they are begun.
+    wanted: Mutex<Vec<Part>>,
+    /// The parts in which a write of this process has failed, and may have left a piece of a chunk.
+    torn: Mutex<Vec<Part>>,
     /// The locks on the parts that this process counts on.
     reserved: Mutex<Vec<(Part, File)>>,
     /// Held while a part is synced, so that no sync succeeds before an earlier one's failure is dealt with.
@@ -33,9 +35,10 @@ impl Store {
     /// The store, among others in `dir`, of the checkpoint whose manifest has this hash.
     pub fn new(dir: &Path, hash: [u8; 32]) -> Store {
         Store {
-            folder: dir.join(&blake3::Hash::from(hash).to_hex()[..16]),
+            folder: dir.join(Checkpoint::store_name(hash)),
             limit: OnceLock::new(),
-            notes: OnceLock::new(),
+            wanted: Mutex::default(),
+            torn: Mutex::default(),
             reserved: Mutex::default(),
             syncing: Mutex::default(),
         }
@@ -83,10 +86,23 @@ impl Store {
             reserved.push((chunk.part, self.wait_for(chunk.part, File::options().read(true))?));
         }
         drop(reserved);
-        options.open(self.path(chunk.part))?.write_all_at(chunk.offset(), bytes)
+        let written = options.open(self.path(chunk.part))?.write_all_at(chunk.offset(), bytes);
+        if written.is_err() && !self.is_torn(chunk.part) {
+            guard(&self.torn).push(chunk.part);
+        }
+        written
+    }
+
+    pub fn is_torn(&self, part: Part) -> bool {
+        guard(&self.torn).contains(&part)
+    }
+
+    pub fn wanted(&self) -> Vec<Part> {
+        guard(&self.wanted).clone()
     }
 
     pub fn reserve(&self, parts: &[Part]) {
+        *guard(&self.wanted) = parts.into();
         let lock = |&part: &Part| Some((part, self.wait_for(part, File::options().read(true)).ok()?));
         let locks = parts.iter().filter_map(lock).collect();
         *self.reserved() = locks;
@@ -128,6 +144,10 @@ impl Store {
     }
 
     fn reserved(&self) -> MutexGuard<'_, Vec<(Part, File)>> {
-        self.reserved.lock().unwrap_or_else(PoisonError::into_inner)
+        guard(&self.reserved)
     }
+}
+
+fn guard<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -372,7 +372,10 @@ impl Fetcher {
             };
             match self.make_room_for(*span).await? {
                 Room::Made => sleep(READERS_GRACE).await,
-                Room::Lacking { kept } => return Err(NetError::NoRoom { span: *span, kept, source }),
+                Room::Lacking { kept } => {
+                    let others_bytes = self.off_thread(|fetcher| fetcher.checkpoint().others_bytes()).await?;
+                    return Err(NetError::NoRoom { span: *span, kept, others_bytes, source });
+                }
             }
         }
     }

@@ -28,7 +28,9 @@ pub enum Room {
 
 /// Deletes a model that its swarm has left, or else the first of `parts` that no process needs, and that the user's files, the web server or one of `sources` can give.
 pub async fn make_room(node: &NodeOptions, parts: Vec<Part>, mut sources: Vec<Contact>) -> io::Result<Room> {
-    if let Some(folder) = on_disk(node, |it| it.delete_left_model(Duration::ZERO)).await? {
+    if let Some(left) = &node.left_models
+        && let Some(folder) = left.delete_one(Duration::ZERO).await
+    {
         tracing::warn!("the disk is full; deleted {}, a model that its swarm has left", folder.display());
         return Ok(Room::Made);
     }

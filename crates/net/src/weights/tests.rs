@@ -170,14 +170,15 @@ async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
     fetcher.clone().fetch_span(Span::new(1, 2)).await.unwrap();
     assert_eq!(checkpoint.lacking(Part::Block(0)), [], "while there is room, they stay");
 
-    // Writing block 1 fails for lack of space for as long as block 0's file exists.
+    // There is no room for block 1 for as long as block 0's file exists.
     let store = std::fs::read_dir(disk.path()).unwrap().next().unwrap().unwrap().path();
-    for (link, target) in [("block-0", "/dev/full"), ("block-1", "block-0")] {
-        std::fs::remove_file(store.join(link)).unwrap();
-        std::os::unix::fs::symlink(target, store.join(link)).unwrap();
-    }
+    std::fs::remove_file(store.join("block-1")).unwrap();
+    let block_bytes = std::fs::metadata(store.join("block-0")).unwrap().len();
+    checkpoint.limit_disk(checkpoint.bytes_for(0..2) - block_bytes);
+    assert!(!checkpoint.is_over_disk_limit());
     fetcher.fetch_span(Span::new(1, 2)).await.unwrap();
     assert_eq!(checkpoint.lacking(Part::Block(1)), []);
+    assert!(!checkpoint.has_begun(Part::Block(0)) && !checkpoint.is_over_disk_limit());
 }
 
 #[cfg(target_os = "linux")]

@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
+use relay_clock::Age;
+use relay_disk::seal::{self, Opened};
 use serde_json::{Value, json};
 use tempfile::{TempDir, tempdir};
 
-use crate::harness::{Line, Node, Process, Swarm, relay, status};
+use crate::harness::{Line, Machine, Node, Port, Process, Swarm, relay, status};
 use crate::tiny::Gguf;
 
 const CHUNK: u64 = relay_model::CHUNK_BYTES as u64;
@@ -212,4 +215,59 @@ fn a_volunteer_says_what_it_contributes() {
     let farewell = swarm.bootstrap.process.until_event("contribution");
     let fetched = said(&peer, "fetching").last().unwrap()["bytes"].as_u64().unwrap();
     assert!(number(&farewell, "given_bytes") >= fetched);
+}
+
+fn until<T>(found: impl Fn() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = found() {
+            return found;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "it did not happen");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn with_room_to_spare_a_left_model_goes_after_a_week_unless_its_record_is_damaged() {
+    let (founder, ada, port) = (Machine::new(), Machine::new(), Port::reserve());
+    let found = |blocks| {
+        let file = Gguf::tiny(blocks).write(&founder.path(""), &format!("{blocks}.gguf"));
+        founder.serve(&format!("--model {} --span 0 --listen {}", file.display(), port.socket))
+    };
+    let serve = || {
+        let _ = fs::remove_file(ada.path("data/swarm.json"));
+        let mut peer = ada.serve(&format!("--join {} --data data", port.socket));
+        peer.process.until_event("serving");
+        peer
+    };
+    let stop = |mut peer: Node| {
+        peer.process.signal(Signal::SIGTERM);
+        peer.process.expect_exit(0);
+    };
+    let mut first = found(2);
+    stop(serve());
+    let old = folder(&ada.path("data/weights"));
+    first.process.kill();
+
+    let (_second, peer) = (found(3), serve());
+    let name = old.file_name().unwrap().to_str().unwrap();
+    let file = ada.path(&format!("data/relay-stores/{name}.json"));
+    let mut record = until(|| match seal::open::<Value>(name, "", &fs::read(&file).unwrap()).unwrap() {
+        Opened::Sealed(record) if !record["left"].is_null() => Some(record),
+        _ => None,
+    });
+    stop(peer);
+    let mut aged = |days: u64| {
+        record["left"] = json!(Age::of(Duration::from_secs(days * 24 * 3600)));
+        seal::seal(name, &record)
+    };
+    for text in [aged(6), aged(6).replace(":518400,", ":718400,")] {
+        fs::write(&file, text).unwrap();
+        stop(serve());
+        assert!(old.join("block-0").exists());
+    }
+    fs::write(&file, aged(7)).unwrap();
+    let _peer = serve();
+    until(|| (!old.exists() && !file.exists()).then_some(()));
 }
