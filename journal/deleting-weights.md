@@ -27,3 +27,19 @@ Two kinds of file of ours have no sound chunk. A claim of room is known by its l
 
 The old swarm's key is not recorded, since records lie in the cache. So a node that takes the call and does not answer under the present key, or under none, counts as one that may run the model.
 Only a refused or unanswered connection counts as absence. A machine that is cut off hears no named node, and so deletes nothing.
+
+## How many copies
+
+Within a running model, one proof let a part go, and [a visitor's was enough](bugs/weights-a-visitor-s-proof-costs-the-last-copy.md).
+
+| option | |
+| --- | --- |
+| only from a node with `--data` | a visitor may have that too |
+| always two proofs | a swarm with two copies of each block and full disks could never close a hole |
+| two proofs from two addresses | friends behind one router have one, and relayed peers have their relay's |
+| the prover says how long it has had the part | it costs no wait, but needs an age on disk for each part, and is only its word |
+| **two stores, or 15 minutes of our own watching, or a trusted node's own files** | the usual cases, a founder's file or a healthy swarm, do not wait |
+
+The 15 minutes are a judgement, and were not measured: longer than somebody tries a swarm out, and short for a hole. A retry every 15 s must not read the part on both sides each time, so a node first shows one chunk, and all only when that would settle it.
+
+No rule keeps a copy on another's disk. Two visitors who leave together, a holder who leaves for good, or a stranger with two identities who means harm can still take the last one. Only the model's own files, or its web server, guard against that.

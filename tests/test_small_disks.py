@@ -103,11 +103,16 @@ def test_a_peer_deletes_no_more_than_it_must_and_the_embedding_too(world):
     assert sum(name.startswith("block") for name in parts(roomy)) == 6
 
 
-def test_a_peer_that_is_given_other_blocks_keeps_a_last_copy_until_another_has_it(world):
+def test_a_peer_that_is_given_other_blocks_keeps_a_last_copy_until_two_others_have_it(world):
     disk = world.disk(3.5)
     world.stock(disk, "2..4")
     world.serve(world.disk(3.5), "--blocks 4..6").until("serving")
     world.lose_the_file()
+    peer = world.serve(disk, "--blocks 4..6")
+    until(lambda: "no other node has shown that it has a copy" in peer.stderr())
+    assert all(parts(disk)[name] == world.parts[name] for name in ["block-2", "block-3"])
+    world.serve(world.disk(3.5), "--blocks 2..4").until("serving")
+    peer.kill()
     peer = world.serve(disk, "--blocks 4..6")
     until(lambda: "no other node has shown that it has a copy" in peer.stderr())
     assert all(parts(disk)[name] == world.parts[name] for name in ["block-2", "block-3"])

@@ -87,7 +87,7 @@ fn who_upgrades(ours_is: Option<Ordering>) -> &'static str {
 
 fn why_kept(kept: Option<Part>, others_bytes: u64) -> String {
     let own = kept.map(|part| {
-        format!(", and {part} stays on it, since it is in use or no other node has shown that it has a copy")
+        format!(", and {part} stays on it, since it is in use or no other node has shown that it has a copy that will last")
     });
     let others = (others_bytes > 0).then(|| {
         let size = bytesize::ByteSize(others_bytes).display().si();

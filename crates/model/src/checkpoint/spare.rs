@@ -114,6 +114,27 @@ impl Checkpoint {
             && self.unreadable(part, |chunk, bytes| self.read_from_own_files(chunk, bytes)).is_empty()
     }
 
+    /// Whether its proofs of `part` come from the model's own files, on this machine or on the web.
+    pub fn reads_original(&self, part: Part) -> bool {
+        let first = Chunk { part, index: 0 };
+        self.chunk_bytes(first).is_some()
+            && (self.read_original(first).is_some() || self.is_on_the_web() && !self.has_begun(part))
+    }
+
+    /// Tells its copy of `part` from any other. It is the same for all processes that read the same files.
+    pub fn place_of(&self, part: Part) -> String {
+        let own = self.origin.get().filter(|_| self.reads_original(part)).map(|origin| origin.path.as_path());
+        let path = own.or(self.store_or_copies().map(|store| store.folder())).unwrap_or("".as_ref());
+        let machine = relay_clock::Uptime::now().and_then(|now| now.boot.lines().next().map(String::from));
+        // A container has a shared folder under another name.
+        #[cfg(unix)]
+        if let Ok(file) = fs::metadata(path) {
+            use std::os::unix::fs::MetadataExt;
+            return format!("{machine:?} {} {}", file.dev(), file.ino());
+        }
+        format!("{machine:?} {}", path.canonicalize().unwrap_or(path.into()).display())
+    }
+
     fn read_original(&self, chunk: Chunk) -> Option<Vec<u8>> {
         self.origin.get().filter(|origin| origin.is_in_place(chunk.part))?;
         let mut bytes = vec![0; self.chunk_bytes(chunk)?];

@@ -13,6 +13,7 @@ use relay_protocol::{Advert, Contact, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::copies::Sightings;
 use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
 use super::stream::{Ask, WEIGHTS_PROTOCOL, read_when_ready, send};
@@ -72,6 +73,7 @@ pub struct Fetcher {
     node: NodeOptions,
     /// Set while it fetches a span, for which other parts may make way. Whoever makes room holds the lock.
     making_room_for: Option<Arc<tokio::sync::Mutex<Span>>>,
+    seen: Sightings,
 }
 
 /// The requests under way to one node, which answers them in order.
@@ -89,7 +91,7 @@ impl Fetcher {
         let checkpoint = options.model.checkpoint()?;
         let mut options = checkpoint.takes_chunks().then(|| options.clone())?;
         options.join.extend(also_ask);
-        Some(Fetcher { node: options, making_room_for: None })
+        Some(Fetcher { node: options, making_room_for: None, seen: Sightings::default() })
     }
 
     /// Ends once all that a holder of `span` needs is on disk, undamaged and synced. If the disk fills up, other parts make way,
@@ -126,7 +128,7 @@ impl Fetcher {
         let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
         others.retain(|part| !needed.contains(part));
         let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
-        make_room(&self.node, others, sources).await.map_err(|_| NetError::Stopped)
+        make_room(&self.node, others, sources, &self.seen).await.map_err(|_| NetError::Stopped)
     }
 
     async fn sync(&self, parts: Vec<Part>, fetched_bytes: u64) -> Result<(), NetError> {
@@ -154,7 +156,10 @@ impl Fetcher {
                 continue;
             };
             if !is_full(&error)
-                || !matches!(make_room(&self.node, others.clone(), Vec::new()).await, Ok(Room::Made))
+                || !matches!(
+                    make_room(&self.node, others.clone(), Vec::new(), &self.seen).await,
+                    Ok(Room::Made)
+                )
             {
                 break error;
             }

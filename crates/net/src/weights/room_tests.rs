@@ -6,10 +6,11 @@ use relay_model::{Chunk, Model, Part};
 use relay_protocol::Span;
 
 use super::Fetcher;
+use super::copies::Sightings;
 use super::room::{Room, make_room};
 use super::stream::{framed, read, write};
 use super::tests::{empty_copy, fake_giver, giver, whole_model};
-use crate::{JoinAddress, NodeOptions};
+use crate::{JoinAddress, NodeOptions, Peer};
 
 const PARTS: [Part; 2] = [Part::Embedding, Part::Block(0)];
 
@@ -26,10 +27,50 @@ fn kept(model: &Model) -> [bool; 2] {
     PARTS.map(|part| model.checkpoint().unwrap().lacking(part).is_empty())
 }
 
+/// `source` has had its weights for long enough.
 async fn room(model: &Arc<Model>, source: &JoinAddress) -> Room {
-    make_room(&NodeOptions::new(model.clone(), Vec::new()), PARTS.into(), vec![source.0.clone()])
+    let mut seen = Sightings::default();
+    seen.standing = Duration::ZERO;
+    make_room(&NodeOptions::new(model.clone(), Vec::new()), PARTS.into(), vec![source.0.clone()], &seen)
         .await
         .unwrap()
+}
+
+async fn makes_room(node: &NodeOptions, sources: &[&Peer], seen: &Sightings) -> bool {
+    let sources = sources.iter().map(|source| source.address().0.clone()).collect();
+    matches!(make_room(node, PARTS.into(), sources, seen).await.unwrap(), Room::Made)
+}
+
+#[tokio::test]
+async fn a_newcomer_s_copy_is_not_enough_even_for_two_peers_but_a_second_copy_is() {
+    let [files, disk, his, hers] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (node, seen) =
+        (NodeOptions::new(copy_of_parts(&whole, disk.path()), Vec::new()), Sightings::default());
+    let visitor = giver(copy_of_parts(&whole, his.path())).await;
+    let twin = giver(empty_copy(&whole, his.path())).await;
+    assert!(!makes_room(&node, &[&visitor, &twin], &seen).await);
+    assert_eq!(kept(&node.model), [true, true]);
+    let second = giver(copy_of_parts(&whole, hers.path())).await;
+    assert!(makes_room(&node, &[&visitor, &twin, &second], &seen).await);
+}
+
+#[tokio::test]
+async fn one_copy_is_enough_once_it_has_lasted_or_if_it_is_the_file_of_a_node_that_was_named() {
+    let [files, disk, his] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (mut node, mut seen) =
+        (NodeOptions::new(copy_of_parts(&whole, disk.path()), Vec::new()), Sightings::default());
+    let (holder, founder) = (giver(copy_of_parts(&whole, his.path())).await, giver(whole).await);
+    node.join = vec![holder.address().clone()];
+    assert!(!makes_room(&node, &[&holder], &seen).await);
+    let first_seen = std::time::Instant::now();
+    assert!(!makes_room(&node, &[&founder], &seen).await);
+
+    node.join.push(founder.address().clone());
+    assert!(makes_room(&node, &[&founder], &seen).await);
+    seen.standing = first_seen.elapsed();
+    assert!(makes_room(&node, &[&holder], &seen).await);
 }
 
 #[tokio::test]

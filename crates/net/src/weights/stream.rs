@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::{Stream, StreamProtocol};
-use relay_model::Chunk;
+use relay_model::{Chunk, Part};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -33,6 +33,19 @@ pub enum Ask {
         chunk: Chunk,
         key: [u8; 32],
     },
+    /// The [`Place`] of its copy of `part`. An earlier release hangs up.
+    Place {
+        part: Part,
+        key: [u8; 32],
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Place {
+    /// A hash under the asker's key, which is the same for nodes that share a store.
+    pub mark: [u8; 32],
+    /// Whether it is in the model's own files, which no node deletes.
+    pub is_original: bool,
 }
 
 pub async fn ask(stream: &mut Stream, ask: &Ask, most_bytes: usize) -> io::Result<Vec<u8>> {

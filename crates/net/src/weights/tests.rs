@@ -56,6 +56,7 @@ fn true_answer(model: &Model, ask: &[u8]) -> Vec<u8> {
         Ask::Proof { chunk, key } => {
             relay_model::proof_of(&checkpoint.read_chunk(chunk).unwrap(), &key).into()
         }
+        Ask::Place { .. } => Vec::new(),
     }
 }
 
