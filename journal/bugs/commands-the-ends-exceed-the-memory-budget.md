@@ -13,4 +13,4 @@ To count both instead would have taken blocks from peers that run today.
 
 **Test.** `test_the_holder_of_the_last_block_stays_within_its_memory` in `tests/test_memory_budget.py`.
 
-**Cost.** None. A head that is stored in FP8 or INT4 is still read whole.
+**Cost.** None. A head that is stored in FP8 or INT4 was [still read whole](memory-a-quantised-head-is-read-whole.md).

@@ -100,6 +100,47 @@ impl Encoding {
         Table { format: self.format(), inputs: tensor.inputs(), bytes }
     }
 
+    /// Some `rows` of one matrix's [`table`](Self::table), for which it will `read` only their own share of the stored bytes.
+    pub fn rows(
+        self,
+        matrix: &Tensor,
+        rows: Range<usize>,
+        read: &impl Fn(Range<usize>) -> Vec<u8>,
+    ) -> Vec<u8> {
+        let (inputs, weights) = (matrix.inputs(), matrix.weights());
+        let share = |start: usize, each: usize, of: &Range<usize>| {
+            read(start + of.start * each..start + of.end * each)
+        };
+        let stored = match self {
+            Encoding::Rows(format) => {
+                return share(0, format.row_bytes(inputs).expect("it was checked"), &rows);
+            }
+            Encoding::Fp8 { tile, scales } => {
+                let down = usize::from(tile[0]);
+                // A piece must begin where a tile does, or lie within one.
+                let edge = rows.start.next_multiple_of(down);
+                if rows.start < edge && edge < rows.end {
+                    return [rows.start..edge, edge..rows.end].map(|it| self.rows(matrix, it, read)).concat();
+                }
+                let each = tiles(matrix, tile)[1] * scale_bytes_in(scales).expect("it was checked");
+                [share(0, inputs, &rows), share(weights, each, &(rows.start / down..rows.end.div_ceil(down)))]
+            }
+            Encoding::Int4 { group, .. } => {
+                [share(0, inputs / 2, &rows), share(weights / 2, inputs / usize::from(group) * 2, &rows)]
+            }
+            Encoding::SplitMxfp4 => {
+                [share(0, inputs / 2, &rows), share(weights / 2, inputs / MXFP4_GROUP, &rows)]
+            }
+            Encoding::Columns(_) | Encoding::Integers { .. } => unreachable!("it has no rows"),
+        };
+        self.table(&Tensor::matrix("rows", &[rows.len(), inputs]), stored.concat()).bytes
+    }
+
+    /// Whether it can give [`rows`](Self::rows).
+    pub fn has_rows(self) -> bool {
+        !matches!(self, Encoding::Columns(_) | Encoding::Integers { .. })
+    }
+
     /// Whether [`floats`](Self::floats) can read a matrix's rows too.
     pub fn has_floats(self) -> bool {
         matches!(self, Encoding::Rows(format) if float_bytes(format).is_some())
@@ -243,4 +284,37 @@ fn e4m3(code: u8) -> f32 {
         return f32::NAN;
     }
     256.0 * f16::from_bits(u16::from(code & 0x80) << 8 | u16::from(code & 0x7f) << 7).to_f32()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_rows_are_those_of_the_whole_table_and_are_read_by_themselves() {
+        let matrix = Tensor::matrix("output", &[70, 64]);
+        let fp8 = |tile, scales| Encoding::Fp8 { tile, scales };
+        let encodings = [
+            Encoding::Rows(Format::BF16),
+            Encoding::SplitMxfp4,
+            Encoding::Int4 { group: 32, scales: Format::BF16 },
+            fp8([16, 48], Format::F32),
+            fp8([1, 64], Format::BF16),
+            fp8([128, 128], Format::MXFP4),
+        ];
+        for encoding in encodings {
+            let length = encoding.stored_bytes(&matrix).unwrap();
+            let stored = Vec::from_iter((0..length).map(|at| (at * at / 7 % 67) as u8));
+            let whole = encoding.table(&matrix, stored.clone()).bytes;
+            let read = |range: Range<usize>| {
+                assert!(range.len() < length / 2);
+                stored[range].to_vec()
+            };
+            for at_once in [1, 16, 23] {
+                let pieces = (0..70).step_by(at_once).map(|first| first..70.min(first + at_once));
+                let joined = Vec::from_iter(pieces.flat_map(|rows| encoding.rows(&matrix, rows, &read)));
+                assert!(joined == whole, "{encoding:?}, {at_once} at once");
+            }
+        }
+    }
 }

@@ -160,12 +160,14 @@ impl Source for PartWeights<'_> {
     }
 
     fn large_linear(&self, stem: &str) -> Linear {
-        let Some((tensor, Encoding::Rows(format), place)) = self.find(stem, ".weight") else {
+        let Some((tensor, encoding, place)) = self.find(stem, ".weight").filter(|it| it.1.has_rows()) else {
             return self.linear(&[stem]);
         };
-        let shape = [tensor.weights() / tensor.inputs(), tensor.inputs()];
+        let (format, shape) = (encoding.format(), [tensor.weights() / tensor.inputs(), tensor.inputs()]);
+        let row_bytes = format.row_bytes(tensor.inputs()).expect("the manifest was checked");
+        let read = |it: Range<usize>| self.read(place.start + it.start..place.start + it.end);
         Linear::read_in(&self.arena, format, shape, |it| {
-            self.read(place.start + it.start..place.start + it.end)
+            encoding.rows(tensor, it.start / row_bytes..it.end / row_bytes, &read)
         })
     }
 
