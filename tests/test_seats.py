@@ -28,9 +28,12 @@ def test_a_seat_moves_out_of_the_cache_whole(tmp_path):
         (home / "cache" / seat).mkdir(parents=True)
         for name in ["lock", "identity.key", "relay-totals.json"]:
             shutil.copy(tmp_path / "friend/data" / name, home / "cache" / seat)
+        (home / "cache" / seat / "use-1").mkdir()
+        (home / "cache" / seat / "use-1/2027-01-10.json").write_text("a day's counts")
 
         for _ in range(2):
             assert member() == (said["friend"]["peer"], earned) and earned > 0
+            assert (home / "state" / seat / "use-1/2027-01-10.json").read_text() == "a day's counts"
             shutil.rmtree(home / "cache")
 
 

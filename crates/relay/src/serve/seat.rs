@@ -40,19 +40,29 @@ fn lock(state: Option<&Path>, name: &Path) -> Option<Data> {
         return Some(seat);
     }
     let earlier = Data::lock(&cached).ok()?;
-    if copy_files(&cached, seat.dir()).is_err() {
-        return Some(earlier);
+    let Ok(copied) = copy_files(&cached, seat.dir()) else { return Some(earlier) };
+    // Each folder comes after its files, and stays if anything is left in it.
+    for path in copied.into_iter().chain([cached.join("lock"), cached]) {
+        let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir(&path));
     }
-    let _ = fs::remove_dir_all(cached);
     Some(seat)
 }
 
-/// The identity comes last, so that a copy which was cut short is made again.
-fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
-    let mut files = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
-    files.retain(|file| file.metadata().is_ok_and(|it| it.is_file()) && file.file_name() != "lock");
+/// Says which files and folders it has copied. The identity comes last, so that a copy which was cut short is made again.
+fn copy_files(from: &Path, to: &Path) -> io::Result<Vec<PathBuf>> {
+    let (mut files, mut copied) = (fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?, Vec::new());
     files.sort_by_key(|file| file.file_name() == "identity.key");
-    files.iter().try_for_each(|file| {
-        relay_disk::replace(&to.join(file.file_name()), &fs::read(file.path())?, Readers::Owner)
-    })
+    for file in files.into_iter().filter(|file| file.file_name() != "lock") {
+        let (kind, place) = (file.file_type()?, to.join(file.file_name()));
+        if kind.is_dir() {
+            relay_disk::create_folder(&place, Readers::Owner)?;
+            copied.extend(copy_files(&file.path(), &place)?);
+        } else if kind.is_file() {
+            relay_disk::replace(&place, &fs::read(file.path())?, Readers::Owner)?;
+        } else {
+            continue;
+        }
+        copied.push(file.path());
+    }
+    Ok(copied)
 }
