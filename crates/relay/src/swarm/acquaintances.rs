@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use relay_disk::Readers;
@@ -58,29 +59,25 @@ impl Acquaintances {
     }
 }
 
+/// A file's date only decides who is forgotten first. Each gets a later one than all before it, whatever the clock says.
 fn save(folder: &Path, peers: &[&JoinAddress]) -> io::Result<()> {
-    let mut changed = Vec::new();
-    for (name, address) in peers.iter().rev().map(|peer| (peer_name(peer.0.id), peer.to_string())) {
-        let path = folder.join(&name);
-        if relay_disk::holds(&path, address.as_bytes()) {
-            // The date only decides who is forgotten first.
-            let _ = fs::File::options()
-                .append(true)
-                .open(path)
-                .and_then(|file| file.set_modified(relay_clock::date()));
-        } else {
-            changed.push((name, address));
-        }
+    let files = Vec::from_iter(peers.iter().rev().map(|peer| (peer_name(peer.0.id), peer.to_string())));
+    let newest =
+        newest_first(folder).first().and_then(|file| relay_clock::file_date(&file.metadata().ok()?).ok());
+    let changed = Vec::from_iter(
+        files.iter().filter(|(name, it)| !relay_disk::holds(&folder.join(name), it.as_bytes())),
+    );
+    if !changed.is_empty() {
+        relay_disk::create_folder(folder, Readers::Usual)?;
+        let changed = changed.iter().map(|(name, address)| (name.clone(), address.as_bytes()));
+        relay_disk::replace_many(folder, changed, Readers::Usual)?;
     }
-    if changed.is_empty() {
-        return Ok(());
+    let mut date = newest.unwrap_or(SystemTime::UNIX_EPOCH).max(relay_clock::date());
+    for (name, _) in &files {
+        date = date.checked_add(Duration::from_millis(1)).unwrap_or(date);
+        let _ =
+            fs::File::options().append(true).open(folder.join(name)).and_then(|file| file.set_modified(date));
     }
-    relay_disk::create_folder(folder, Readers::Usual)?;
-    relay_disk::replace_many(
-        folder,
-        changed.iter().map(|(name, address)| (name.clone(), address.as_bytes())),
-        Readers::Usual,
-    )?;
     for old in newest_first(folder).iter().skip(MOST) {
         // Another volunteer may have been quicker.
         let _ = fs::remove_file(old);
@@ -127,6 +124,20 @@ mod tests {
         acquaintances.update(&moved);
         assert_eq!(acquaintances.recall(), moved);
         assert_eq!(fs::read_to_string(old).unwrap(), met[0].to_string());
+    }
+
+    #[test]
+    fn peers_that_were_met_under_a_late_date_do_not_crowd_newer_ones_out() {
+        let folder = tempfile::tempdir().unwrap();
+        let acquaintances = Acquaintances::new(folder.path().into());
+        acquaintances.update(&[(); MOST].map(|()| someone()));
+        let next_year = relay_clock::date() + Duration::from_secs(365 * 24 * 3600);
+        for file in newest_first(folder.path()) {
+            fs::File::options().append(true).open(file).unwrap().set_modified(next_year).unwrap();
+        }
+        let met = [someone(), someone()];
+        acquaintances.update(&met);
+        assert_eq!(acquaintances.recall()[..2], met);
     }
 
     #[test]
