@@ -51,6 +51,21 @@ enum Ground {
 /// The peers' data folders. They go with the run, but outlast a loss of power.
 struct Disks(PathBuf);
 
+impl Disks {
+    /// It refuses a folder that has anything in it which no run has put there.
+    fn make(folder: PathBuf) -> std::io::Result<Disks> {
+        let mark = folder.join("made-by-relay-lab");
+        if !mark.exists() && fs::read_dir(&folder).is_ok_and(|mut files| files.next().is_some()) {
+            return Err(std::io::Error::other(
+                "it is there, and no run has made it; move it, or choose another --out",
+            ));
+        }
+        fs::create_dir_all(&folder)?;
+        fs::File::create(mark)?.sync_all()?;
+        Ok(Disks(folder))
+    }
+}
+
 impl Drop for Disks {
     fn drop(&mut self) {
         fs::remove_dir_all(&self.0).ok();
@@ -109,7 +124,8 @@ impl Fleet {
             crowds: mine.max(sessions).div_ceil(CROWD).min(mine) as u32,
             finishing: false,
             ground,
-            disks: Disks(dir.join("peer-disks")),
+            disks: Disks::make(dir.join("peer-disks"))
+                .map_err(Error::doing("make the folder peer-disks in --out"))?,
         };
         for node in (0..BOOTSTRAP_NODES).map(Node) {
             let id = fleet.key(node, director).open()?.id();

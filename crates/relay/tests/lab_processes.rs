@@ -76,6 +76,15 @@ fn too_low_a_limit_on_open_files_is_explained() {
     assert!(!status.success() && said.contains("is 512") && said.contains("ulimit -Hn"), "{said}");
 }
 
+#[test]
+fn a_run_leaves_a_folder_of_the_user_s_alone_that_has_the_name_of_its_own() {
+    let out = TempDir::new().unwrap();
+    let hers = out.path().join("peer-disks/notes.txt");
+    fs::create_dir(hers.parent().unwrap()).and_then(|()| fs::write(&hers, "mine")).unwrap();
+    let Output { status, stderr, .. } = command(&scenario("smoke"), out.path()).output().unwrap();
+    assert!(hers.exists() && !status.success() && String::from_utf8_lossy(&stderr).contains("peer-disks"));
+}
+
 fn scenario(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"))
 }
