@@ -47,6 +47,11 @@ impl Draft {
         Ok(draft)
     }
 
+    /// Where it is until it is finished, for a library that writes only to paths. That must write into the file, and not replace it.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Gives it another place on the same file system. Until it is finished, it stays where it is.
     pub fn bound_for(mut self, place: PathBuf) -> Draft {
         self.place = place;

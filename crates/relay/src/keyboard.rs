@@ -2,14 +2,15 @@
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
+use relay_disk::{Draft, Readers, Turn};
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
 use rustyline::highlight::Highlighter;
 use rustyline::hint::Hinter;
-use rustyline::history::DefaultHistory;
+use rustyline::history::{DefaultHistory, History};
 use rustyline::validate::Validator;
 use rustyline::{Context, Editor, Helper};
 
@@ -63,10 +64,24 @@ impl Keyboard {
         };
         self.editor.add_history_entry(&line)?;
         if let Some(file) = &self.history {
-            let _ = self.editor.append_history(file);
+            let _ = remember(file, &line);
         }
         Ok(Some(line))
     }
+}
+
+/// rustyline's own appending never syncs, and empties a long file before it writes it again.
+fn remember(file: &Path, line: &str) -> rustyline::Result<()> {
+    let (_turn, mut history) = (file.parent().map(Turn::take), DefaultHistory::new());
+    if file.exists() {
+        history.load(file)?;
+    }
+    if history.add(line)? {
+        let draft = Draft::new(file, Readers::Owner)?;
+        history.save(draft.path())?;
+        draft.replace()?;
+    }
+    Ok(())
 }
 
 impl Hinter for Typed {
@@ -85,3 +100,20 @@ impl Completer for Typed {
 impl Highlighter for Typed {}
 impl Validator for Typed {}
 impl Helper for Typed {}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_line_is_added_without_writing_into_the_old_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, old] = ["history", "old"].map(|name| folder.path().join(name));
+        remember(&file, "one").unwrap();
+        fs::hard_link(&file, &old).unwrap();
+        remember(&file, "two").unwrap();
+        assert_eq!([old, file].map(|it| fs::read_to_string(it).unwrap()), ["#V2\none\n", "#V2\none\ntwo\n"]);
+    }
+}
