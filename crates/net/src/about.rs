@@ -81,12 +81,17 @@ impl About {
         Given { block_positions: self.block_positions, given_bytes: self.given_bytes }
     }
 
+    /// With totals that a crash cannot take back.
+    pub(crate) async fn saved_in(self, ledger: &Ledger) -> About {
+        let Given { block_positions, given_bytes } = ledger.save(self.given()).await;
+        About { block_positions, given_bytes, ..self }
+    }
+
     /// Writes itself to an asker. A connection carries one such stream, so the connection limits bound the tasks.
     pub(crate) fn answer(self, Opened { mut stream, lease, .. }: Opened, ledger: Ledger) {
-        let json = serde_json::to_vec(&self).expect("it is plain data");
         tokio::spawn(timeout(DIAL_TIMEOUT, async move {
             let _lease = lease;
-            ledger.save(self.given()).await;
+            let json = serde_json::to_vec(&self.saved_in(&ledger).await).expect("it is plain data");
             stream.write_all(&json).await?;
             stream.close().await
         }));

@@ -17,8 +17,7 @@ impl Monitor {
         let (answer, report) = oneshot::channel();
         self.0.send(answer).await.ok()?;
         let report = report.await.ok()?;
-        self.1.save(report.about.given()).await;
-        Some(report)
+        Some(Report { about: report.about.saved_in(&self.1).await, ..report })
     }
 }
 

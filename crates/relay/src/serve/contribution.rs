@@ -43,7 +43,7 @@ impl Contribution {
         };
         let size = |bytes| ByteSize(bytes).display().si();
         let in_all = match (about.block_positions, about.given_bytes) {
-            totals if totals == (tally.block_positions, *given_bytes) => String::new(),
+            (passes, bytes) if passes <= tally.block_positions && bytes <= *given_bytes => String::new(),
             (passes, bytes) => format!("; with earlier runs, {} and {}", count(passes, "time"), size(bytes)),
         };
         self.output.note(format_args!(

@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use data_encoding::HEXLOWER;
 use jiff::civil::Date;
 use relay_disk::Readers;
 use relay_net::{Counts, Day, Meter, NodeOptions, SwarmKey};
@@ -18,6 +17,10 @@ use tokio::task::spawn_blocking;
 
 use crate::output::{Output, date};
 use crate::swarm::key_hash;
+
+/// A volunteer's disk is meant to fill with weights. So a file keeps room for a day of a thousand members, and goes when that is needed.
+const ROOM_FILE: &str = "room";
+const ROOM_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
 pub struct Daybook {
@@ -35,11 +38,12 @@ struct Checked {
 }
 
 impl Daybook {
-    /// `None` if the swarm has no members. A copy of `data` that gets a new identity, or joins another swarm, begins with nothing.
+    /// `None` if the swarm has no members. A `data` that gets a new identity, joins another swarm or passes to another member begins with nothing.
     pub fn open(data: &Path, node: &NodeOptions, output: Output) -> Option<Daybook> {
-        let key = node.key.filter(|&key| SwarmKey::members(key).is_some())?;
-        let folder =
-            data.join(format!("use-{}-{}", key_hash(key), HEXLOWER.encode(&node.identity.id().0[..6])));
+        let (key, member) = (node.key?, node.key.and_then(SwarmKey::members)?.own_name());
+        let peer = blake3::hash(&[&node.identity.id().0, member.to_string().as_bytes()].concat());
+        let folder = data.join(format!("use-{}-{}", key_hash(key), &peer.to_hex()[..12]));
+        let _ = relay_disk::create_folder(&folder, Readers::Owner).and_then(|()| keep_room(&folder));
         let days = saved_days(&folder).into_iter().rev().take(Meter::KEPT_DAYS);
         // One that cannot be read now is tried again before it is saved.
         let days = days.filter_map(|day| Some((day, read(&file_of(&folder, day), output).ok()?)));
@@ -78,8 +82,21 @@ impl Daybook {
     fn write(&self, day: Day, counts: &Counts) -> io::Result<()> {
         let json = serde_json::to_vec(&Checked { members: counts.clone(), check: check(counts) })?;
         relay_disk::create_folder(&self.folder, Readers::Owner)?;
-        relay_disk::replace(&file_of(&self.folder, day), &json, Readers::Owner)
+        let save = || relay_disk::replace(&file_of(&self.folder, day), &json, Readers::Owner);
+        match save() {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                relay_disk::remove(&self.folder.join(ROOM_FILE)).map_err(|_| error).and_then(|()| save())
+            }
+            saved => saved.inspect(|()| _ = keep_room(&self.folder)),
+        }
     }
+}
+
+fn keep_room(folder: &Path) -> io::Result<()> {
+    let file = folder.join(ROOM_FILE);
+    if file.exists() { Ok(()) } else { relay_disk::create(&file, &vec![b' '; ROOM_BYTES], Readers::Owner) }
 }
 
 /// The earliest first.

@@ -1,6 +1,7 @@
 //! What a volunteer has given outlasts its restarts.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -16,6 +17,13 @@ fn totals(json: &Value) -> [u64; 2] {
 
 fn shown(peer: &Node) -> [u64; 2] {
     totals(&status(&peer.address)["peers"][0])
+}
+
+/// A slow disk makes a peer show its totals later.
+fn until_shown(peer: &Node, block_positions: u64) {
+    let began = Instant::now();
+    while shown(peer)[0] < block_positions && began.elapsed() < Duration::from_secs(60) {}
+    assert_eq!(shown(peer)[0], block_positions);
 }
 
 /// A machine with a model of two blocks, and that model's path.
@@ -43,7 +51,7 @@ fn a_peer_comes_back_with_all_that_it_has_given_however_it_was_stopped() {
     for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
         work(&peer, model);
         if signal == Signal::SIGKILL {
-            shown(&peer);
+            until_shown(&peer, before[0] + 14);
             peer.process.kill();
         } else {
             peer.process.signal(signal);
@@ -67,7 +75,7 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
         [|text| text.replace(":14,", ":15,"), |text| text[..20].into(), |_| "".into()];
     for (damage, (copy, total)) in damages.into_iter().zip([("old", 14), ("old2", 28), ("old3", 42)]) {
         work(&peer, model);
-        assert_eq!(shown(&peer)[0], total);
+        until_shown(&peer, total);
         peer.process.kill();
         let damaged = damage(&fs::read_to_string(ada.path(FILE)).unwrap());
         fs::write(ada.path(FILE), &damaged).unwrap();
@@ -84,7 +92,7 @@ fn damaged_totals_are_told_of_and_kept_and_cost_nothing_else() {
     assert!(shown(&peer)[0] == 0 && peer.process.stderr().contains("counted from 0 again"));
 
     work(&peer, model);
-    shown(&peer);
+    until_shown(&peer, 14);
     peer.process.kill();
     fs::remove_file(ada.path(FILE)).unwrap();
     assert_eq!(shown(&start(&ada))[0], 0, "it was deleted on purpose");
@@ -101,7 +109,7 @@ fn a_copy_that_takes_a_new_identity_counts_from_zero() {
     let ((ada, model), ben) = (volunteer(), Machine::new());
     let original = start(&ada);
     work(&original, model);
-    assert_eq!(shown(&original)[0], 14);
+    until_shown(&original, 14);
     fs::create_dir(ben.path("data")).unwrap();
     for file in [FILE, "data/identity.key"] {
         fs::copy(ada.path(file), ben.path(file)).unwrap();
