@@ -11,7 +11,7 @@ import pytest
 from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, Process, reference, run, until
 
 # No other test listens there, so a port that is freed stays free.
-OWN_IP = "127.0.0.88"
+OWN_IP = f"127.88.{os.getpid() // 250 % 256}.{os.getpid() % 250 + 1}"
 
 
 @pytest.fixture(autouse=True)
@@ -118,7 +118,7 @@ def size(weights):
 
 def volunteer(swarm, founder, weights, args=""):
     """Serves once, and says which blocks."""
-    peer = swarm.keep(Process(f"serve --join {founder.address} --weights {weights} {args}"))
+    peer = swarm.keep(Process(f"serve --join {founder.address} --listen {OWN_IP}:0 --weights {weights} {args}"))
     blocks = peer.until("serving")["blocks"]
     peer.child.terminate()
     peer.child.wait()
@@ -200,7 +200,7 @@ def test_a_model_stays_while_a_peer_that_is_remembered_may_run_it(swarm, models,
     run("key", tmp_path / "key")
     first = swarm.keep(Process(f"serve --model {models[0]} --span 0 --listen {OWN_IP}:0 {key}"))
     ben = swarm.keep(Process(f"serve --join {first.address} --span 0 --listen {OWN_IP}:0 {key}"))
-    ada = swarm.keep(Process(f"serve --join {first.address} --weights {weights} {key}"))
+    ada = swarm.keep(Process(f"serve --join {first.address} --listen {OWN_IP}:0 --weights {weights} {key}"))
     ada.until("serving")
     until(lambda: any(f'"{socket_of(ben)}"' in file.read_text() for file in tmp_path.glob("cache/relay/relay-stores/*/*.json")))
     ada.kill()
@@ -218,7 +218,7 @@ def test_a_model_stays_while_a_peer_that_is_remembered_may_run_it(swarm, models,
 def test_a_model_is_left_whichever_of_the_named_nodes_says_so(swarm, models, tmp_path):
     first, weights = founder_at(swarm, models[0]), tmp_path / "weights"
     other = swarm.keep(Process(f"serve --join {first.address} --span 0 --listen {OWN_IP}:0"))
-    serve = f"serve --join {socket_of(first)},{socket_of(other)} --weights {weights} --disk 600kB"
+    serve = f"serve --join {socket_of(first)},{socket_of(other)} --listen {OWN_IP}:0 --weights {weights} --disk 600kB"
     other.kill()
     ada = swarm.keep(Process(serve))
     ada.until("serving")
@@ -232,10 +232,9 @@ def test_a_model_is_left_whichever_of_the_named_nodes_says_so(swarm, models, tmp
 def test_two_peers_that_fetch_at_once_stay_within_the_disk_that_they_share(swarm, models, tmp_path):
     weights, limit = tmp_path / "weights", 600_000
     founders = [founder_at(swarm, model) for model in models]
-    # The first is far from done when the second begins.
     serve = lambda founder: f"serve --join {founder.address} --weights {weights} --blocks 0..8 --disk {limit} --bandwidth 1"
     first = swarm.keep(Process(serve(founders[0])))
-    until(lambda: any(weights.glob("*/block-*")))
+    until(lambda: size(weights) > 400_000)
     first.child.send_signal(signal.SIGSTOP)
     second = swarm.keep(Process(serve(founders[1])))
     until(lambda: "taken by other models" in second.stderr())

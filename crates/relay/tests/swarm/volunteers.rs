@@ -230,14 +230,14 @@ fn until<T>(found: impl Fn() -> Option<T>) -> T {
 
 #[test]
 fn with_room_to_spare_a_left_model_goes_after_a_week_unless_its_record_is_damaged() {
-    let (founder, ada, port) = (Machine::new(), Machine::new(), Port::reserve());
+    let (founder, ada, port, hers) = (Machine::new(), Machine::new(), Port::reserve(), Port::reserve());
     let found = |blocks| {
         let file = Gguf::tiny(blocks).write(&founder.path(""), &format!("{blocks}.gguf"));
         founder.serve(&format!("--model {} --span 0 --listen {}", file.display(), port.socket))
     };
     let serve = || {
         let _ = fs::remove_file(ada.path("data/swarm.json"));
-        let mut peer = ada.serve(&format!("--join {} --data data", port.socket));
+        let mut peer = ada.serve(&format!("--join {} --listen {} --data data", port.socket, hers.socket));
         peer.process.until_event("serving");
         peer
     };
