@@ -121,3 +121,41 @@ fn a_session_that_fills_the_swarm_ends_as_it_does_without_drafts() {
         assert_eq!((drafted.1, &drafted), (257 - prompt, &plain));
     }
 }
+
+/// How long a verified answer takes whose tokens its caller chooses, if every draft but one in `wrong_every` is right.
+fn time_of_a_chosen_answer(spans: &[Span], is_drafted: bool, wrong_every: usize) -> Duration {
+    let peers = (10..).zip(spans.repeat(2)).map(|(number, span)| Bench::holding(node(number), span));
+    let mut swarm = Swarm::new(peers.collect());
+    swarm.latency = Duration::from_millis(5);
+    swarm.gossip(Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone())));
+    let request = Request { is_drafted, verified: true, caller_chooses: true, ..request(10, 100) };
+    let right = Reference::new(MODEL.clone()).unwrap().run(&request.prompt, &request.sampling, 100);
+    let (truth, began) = ([&request.prompt[..], &right.tokens].concat(), swarm.now);
+    swarm.client.ask(swarm.now, request);
+    loop {
+        while let Some(order) = swarm.client.poll_draft_order() {
+            let position = order.from as usize + order.tokens.len();
+            let token = truth[position] ^ u32::from(position.is_multiple_of(wrong_every));
+            swarm.client.on_draft(swarm.now, order.session, Some(Draft { token, confidence: 0.9 }));
+        }
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { index, id, .. }) => assert_eq!(id, right.tokens[index as usize]),
+            Seen::Event(SessionEvent::Done(_)) => return swarm.now - began,
+            Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn drafts_never_slow_a_verified_answer_whose_caller_chooses_the_tokens() {
+    let thirds = [Span::new(0, 3), Span::new(3, 5), Span::new(5, 8)];
+    for spans in [&[Span::new(0, 8)][..], &[Span::new(0, 4), Span::new(4, 8)], &thirds] {
+        let undrafted = time_of_a_chosen_answer(spans, false, 1);
+        for wrong_every in [2, 4, 1000] {
+            let drafted = time_of_a_chosen_answer(spans, true, wrong_every);
+            assert!(drafted <= undrafted.mul_f32(1.05), "{drafted:?} for {undrafted:?} on {spans:?}");
+        }
+    }
+}
