@@ -31,8 +31,6 @@ pub(super) struct KnownAnswers {
     pub failed: Vec<NodeId>,
     /// The answers that two holders have given since the last verified token. A block has one at most.
     pub newly_agreed: Vec<(u16, u64)>,
-    /// What peers said in the last round of blocks that are still open, by peer and block.
-    earlier: FxHashMap<(NodeId, u16), u64>,
     next_look: Time,
 }
 
@@ -72,7 +70,6 @@ impl KnownAnswers {
             blocks,
             failed: Vec::new(),
             newly_agreed: Vec::new(),
-            earlier: FxHashMap::default(),
             next_look: Time::ZERO,
         }
     }
@@ -86,12 +83,9 @@ impl KnownAnswers {
     pub fn repeat_without(&mut self, now: Time, is_silent: impl Fn(NodeId) -> bool) {
         (self.began, self.next_look) = (now, now);
         self.takers.retain(|&peer, it| it.has_answered && is_silent(peer));
-        self.earlier.clear();
-        for (block, answer) in (0..).zip(&mut self.blocks) {
+        for answer in &mut self.blocks {
             if let Answer::Open(said) = answer {
-                self.earlier.extend(
-                    said.extract_if(.., |it| !is_silent(it.0)).map(|(peer, hash)| ((peer, block), hash)),
-                );
+                said.retain(|it| is_silent(it.0));
             }
         }
     }
@@ -183,11 +177,6 @@ impl KnownAnswers {
                         self.hand_out(now, shared, &advert);
                     } else if opinions > 1 {
                         self.break_tie(now, shared, block);
-                    } else if let [(peer, hash)] = said[..]
-                        && let Some(old) = self.earlier.remove(&(peer, block)).filter(|&old| old != hash)
-                    {
-                        // A block's only holder differs from itself.
-                        shared.referee.on_split(now, block, vec![(peer, old), (peer, hash)]);
                     }
                 }
             }

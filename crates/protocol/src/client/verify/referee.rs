@@ -13,7 +13,7 @@ use crate::{AnswerKey, NodeId, Time};
 #[derive(Default)]
 pub(in crate::client) struct Referee {
     pub key: Option<Arc<dyn AnswerKey>>,
-    /// By block, the last answers that differed, and when. A peer that has given two stands by its later one.
+    /// By block, the last answers that differed, and when. A peer that has given two stands by the last, once it has been let off.
     splits: BTreeMap<u16, (Time, Vec<(NodeId, u64)>)>,
 }
 
@@ -44,8 +44,9 @@ pub(in crate::client) fn decide(now: Time, shared: &mut Shared) {
             continue;
         }
         reputation.true_answers.insert(block, right);
-        for (peer, answer) in BTreeMap::from_iter(said) {
-            if answer == right {
+        for (peer, answer) in BTreeMap::from_iter(said.iter().copied()) {
+            let has_erred = || said.iter().any(|it| it.0 == peer && it.1 != right);
+            if answer == right && !(reputation.is_convicted(peer) && has_erred()) {
                 reputation.disputants.clear(&[peer]);
                 reputation.on_acquittal(peer);
             } else {

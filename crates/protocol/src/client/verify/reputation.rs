@@ -2,15 +2,19 @@
 //!
 //! A peer that has failed the known-answer test is *convicted*, and serves no session until it has passed. One that has only
 //! been in a dispute serves on, but no verified session leaves it further blocks to itself.
+//!
+//! A session's test compares holders with each other. Here every answer is also held against the client's own, and against that peer's
+//! [earlier ones](super::answer_sheets).
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::answer_sheets::AnswerSheets;
 use super::disputants::{Disputants, MOST_DISPUTANTS, REMEMBERED_FOR};
 use crate::client::shared::Shared;
 use crate::limits::ADVERT_LIFETIME;
-use crate::{Message, NodeId, Time};
+use crate::{Message, NodeId, Span, Time};
 
 /// While a session lacks holders or room, a convicted peer takes the test again this often.
 const RETEST: Duration = Duration::from_secs(5);
@@ -25,6 +29,7 @@ pub(in crate::client) struct Reputation {
     pub(super) agreed_answers: FxHashMap<u16, u64>,
     /// Those that the client has worked out itself, and that a holder has given too.
     pub(super) true_answers: FxHashMap<u16, u64>,
+    sheets: AnswerSheets,
 }
 
 struct Conviction {
@@ -58,7 +63,9 @@ impl Reputation {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.convicted.retain(|_, it| now - it.failed < REMEMBERED_FOR);
+        for (peer, _) in self.convicted.extract_if(|_, it| now - it.failed >= REMEMBERED_FOR) {
+            self.sheets.forget(peer);
+        }
         self.disputed.retain(|_, (at, _)| now - *at < ADVERT_LIFETIME);
         self.disputants.expire(now);
     }
@@ -92,21 +99,71 @@ impl Reputation {
         self.convict(now, peer, FxHashMap::default());
         self.convicted.entry(peer).and_modify(|it| it.is_proven = true);
     }
+}
 
-    /// Takes a peer's answers, for the blocks from `first` on. A convict is let off if it was `asked` after its conviction, and all
-    /// are right that can be marked. Silence lets nobody off.
-    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
-        let Some(conviction) = self.convicted.get_mut(&peer).filter(|it| asked > it.failed) else { return };
-        let sources = [&self.true_answers, &self.agreed_answers, &conviction.known];
-        let right = |block| sources.iter().find_map(|it| it.get(&block).copied());
-        let marks = (first..=u16::MAX).zip(hashes).filter_map(|(block, &hash)| Some(right(block)? == hash));
-        let mistake = |(block, &hash)| Some((block, [hash, right(block).filter(|&it| it != hash)?]));
-        let mistake = (first..=u16::MAX).zip(hashes).filter_map(mistake).next_back();
-        match marks.reduce(|all, next| all && next) {
-            Some(true) => drop(self.convicted.remove(&peer)),
-            Some(false) => (conviction.failed, conviction.mistake) = (now, mistake),
-            None => {}
+/// Takes a peer's answers, for the blocks from `first` on. It is convicted if one is not the client's own, or not what it has said before.
+/// A convict is let off if it was `asked` after its conviction, and all are right that can be marked. Silence lets nobody off.
+pub(in crate::client) fn hear_answers(
+    now: Time,
+    shared: &mut Shared,
+    peer: NodeId,
+    asked: Time,
+    first: u16,
+    hashes: &[u64],
+) {
+    let Shared { reputation, referee, prefix_cache, config, .. } = shared;
+    if asked > now {
+        return;
+    }
+    let answers = (first..config.model.blocks).zip(hashes.iter().copied());
+    let Reputation { convicted, true_answers, agreed_answers, sheets, .. } = &mut *reputation;
+    let conviction = convicted.get(&peer);
+    // What other holders say counts here only against a convict, since two of them could otherwise convict all the rest.
+    let known = |block| {
+        let hearsay = || conviction.and_then(|it| agreed_answers.get(&block).or(it.known.get(&block)));
+        true_answers.get(&block).or_else(hearsay).copied()
+    };
+    let has_changed = sheets.get(peer).is_some_and(|sheet| {
+        answers.clone().any(|(block, hash)| sheet.answers.get(&block).is_some_and(|&it| it != hash))
+    });
+    let sheet = sheets.open(peer, asked, known);
+    let right = |block| known(block).or(sheet.answers.get(&block).copied());
+    let is_marked = answers.clone().any(|(block, _)| right(block).is_some());
+    let mistake = |(block, hash)| Some((block, [hash, right(block).filter(|&it| it != hash)?]));
+    let mistake = answers.clone().filter_map(mistake).last();
+    if let Some((block, [new, old])) = mistake.filter(|it| known(it.0).is_none()) {
+        referee.on_split(now, block, vec![(peer, new), (peer, old)]);
+    }
+    answers.for_each(|(block, hash)| _ = sheet.answers.entry(block).or_insert(hash));
+    let is_proven = mistake.is_some_and(|it| true_answers.contains_key(&it.0));
+    match convicted.get_mut(&peer) {
+        None if has_changed || mistake.is_some() => {
+            tracing::debug!(?peer, ?mistake, "a peer's answer has changed, or is not the client's own");
+            match is_proven {
+                true => reputation.prove_wrong(now, peer),
+                false => reputation.convict(now, peer, FxHashMap::default()),
+            }
+            prefix_cache.forget(peer);
         }
+        Some(it) if asked > it.failed && mistake.is_some() => (it.failed, it.mistake) = (now, mistake),
+        Some(it) if asked > it.failed && is_marked => drop(convicted.remove(&peer)),
+        _ => {}
+    }
+}
+
+/// Convicts the sole holder of some `blocks` if its answers are not those that two holders last agreed on. Nobody is left to outvote it.
+pub(super) fn judge_sole_holder(now: Time, shared: &mut Shared, peer: NodeId, blocks: Span) {
+    let reputation = &mut shared.reputation;
+    let Some(sheet) = reputation.sheets.get(peer).filter(|_| !reputation.is_convicted(peer)) else { return };
+    let mistake = |block| {
+        let right = reputation.true_answers.get(&block).or(reputation.agreed_answers.get(&block))?;
+        Some((block, *sheet.answers.get(&block).filter(|&it| it != right)?, *right))
+    };
+    if let Some((block, wrong, right)) = blocks.blocks().filter_map(mistake).last() {
+        tracing::debug!(?peer, block, "a sole holder's answer is not the known one");
+        reputation.convict(now, peer, FxHashMap::default());
+        shared.prefix_cache.forget(peer);
+        shared.referee.on_split(now, block, vec![(peer, wrong), (shared.config.id, right)]);
     }
 }
 

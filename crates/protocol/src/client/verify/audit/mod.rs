@@ -172,7 +172,18 @@ impl Audit {
         self.test_at = now;
     }
 
-    pub fn on_answers(&mut self, now: Time, from: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+    pub fn on_answers(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        from: NodeId,
+        asked: Time,
+        first: u16,
+        hashes: &[u64],
+    ) {
+        for (_, blocks) in self.sole().iter().filter(|it| it.0 == from) {
+            reputation::judge_sole_holder(now, shared, from, blocks);
+        }
         self.test.mark(now, from, asked, first, hashes);
         self.test_at = now;
     }
