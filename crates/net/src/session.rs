@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use relay_chat::Grammar;
 use relay_model::{InputError, Model};
-use relay_protocol::{Advert, Floats, Listing, Request, SessionEvent, SessionId};
+use relay_protocol::{Advert, Floats, GenerateError, Listing, Request, SessionEvent, SessionId};
 use tokio::sync::{mpsc, oneshot};
 
 /// A reader tells its client of its progress after so many events.
@@ -25,6 +25,13 @@ impl Stream for Session {
             SteeredEvent::Session(event) => event,
             SteeredEvent::Choose(_) => unreachable!("this session samples by itself"),
         }))
+    }
+}
+
+/// One that never asks.
+impl From<Session> for Steered {
+    fn from(session: Session) -> Steered {
+        session.0
     }
 }
 
@@ -51,6 +58,21 @@ impl Steered {
         commands: mpsc::UnboundedSender<Command>,
     ) -> Steered {
         Steered { ticket, events, commands, read: 0 }
+    }
+
+    /// Ends the answer here, as at a stop string. Unlike dropping it, this says if the tokens so far are not to be trusted.
+    pub async fn finish(&mut self) -> Result<(), GenerateError> {
+        let _ = self.commands.send(Command::Finish(self.ticket));
+        while let Some(event) = self.next().await {
+            // Any other error concerns tokens that are not wanted.
+            if let SteeredEvent::Session(SessionEvent::Failed(
+                error @ (GenerateError::Disproved | GenerateError::Contradicted { .. }),
+            )) = event
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -133,6 +155,7 @@ pub(crate) enum Command {
         position: u32,
         token: u32,
     },
+    Finish(Ticket),
     Cancel(Ticket),
     Survey(oneshot::Sender<Vec<Arc<Advert>>>),
     List(oneshot::Sender<Listing>),

@@ -162,7 +162,11 @@ impl Generation {
                     choice.pick(token).expect("a sampler picks from the vocabulary");
                 }
                 Event::Token(token, digest) => {
-                    return Ok(Step::Output(self.writer.write(token, self.pick.take(), digest)));
+                    let piece = self.writer.write(token, self.pick.take(), digest);
+                    if piece.end.is_some() {
+                        session.finish().await?;
+                    }
+                    return Ok(Step::Output(piece));
                 }
                 Event::Done(digest) => {
                     if let Some(piece) = self.end_session(digest).await? {

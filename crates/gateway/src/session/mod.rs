@@ -10,10 +10,9 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures::StreamExt;
-use futures::stream::BoxStream;
 use relay_chat::Grammar;
 use relay_model::{Digest, Model};
-use relay_net::{Choice, Client, SteeredEvent, peer_name};
+use relay_net::{Choice, Client, Steered, SteeredEvent, peer_name};
 use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -171,7 +170,7 @@ impl Caller {
 
 /// Dropping it frees the chain.
 pub struct Session {
-    started: Option<(BoxStream<'static, SteeredEvent>, Record)>,
+    started: Option<(Steered, Record)>,
     /// What it is started from, for as long as it could be started again.
     unanswered: Option<(Request, Option<Grammar>)>,
     turn: Turn,
@@ -240,8 +239,8 @@ impl Session {
         let record = self.app.activity.open(self.id, self.turn.joined.into_std())?;
         let (request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
         let events = match request.caller_chooses {
-            true => self.client.steer_within(request, grammar).boxed(),
-            false => self.client.generate(request).map(SteeredEvent::Session).boxed(),
+            true => self.client.steer_within(request, grammar),
+            false => self.client.generate(request).into(),
         };
         self.started = Some((events, record));
         Ok(())
@@ -263,6 +262,12 @@ impl Session {
             _ => {}
         }
         translate(event, self.client.verifies())
+    }
+
+    /// Ends it before its limit. That fails if the tokens so far are not to be trusted.
+    pub async fn finish(&mut self) -> Result<(), ApiError> {
+        let Some((events, _)) = &mut self.started else { return Ok(()) };
+        Ok(events.finish().await?)
     }
 
     /// Sets the outcome under which the metrics will count it, for when the gateway ends it early.

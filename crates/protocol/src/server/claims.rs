@@ -68,6 +68,9 @@ impl Server {
         let Some(replica) = self.table.live.get_mut(&id).filter(|replica| replica.client == from) else {
             return;
         };
+        if replica.spec.receipts.is_some() && replica.computed > 0 {
+            self.self_test.on_answer_ended();
+        }
         let kept = if replica.spec.role == Role::Standby { replica.inputs.end() } else { replica.computed };
         if !retain || kept == 0 {
             return self.remove(now, id);

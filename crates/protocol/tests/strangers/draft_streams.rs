@@ -140,7 +140,9 @@ fn time_of_a_chosen_answer(spans: &[Span], is_drafted: bool, wrong_every: usize)
         }
         match swarm.next() {
             Seen::Message(envelope) => swarm.deliver(envelope),
-            Seen::Event(SessionEvent::Token { index, id, .. }) => assert_eq!(id, right.tokens[index as usize]),
+            Seen::Event(SessionEvent::Token { index, id, .. }) => {
+                assert_eq!(id, right.tokens[index as usize])
+            }
             Seen::Event(SessionEvent::Done(_)) => return swarm.now - began,
             Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
             _ => {}

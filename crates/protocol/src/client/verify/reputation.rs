@@ -58,6 +58,11 @@ impl Reputation {
         self.convicted.keys().copied()
     }
 
+    /// Whether a peer has answered a test that was set at this `time` or later.
+    pub(super) fn has_answered_since(&self, peer: NodeId, time: Time) -> bool {
+        self.sheets.get(peer).is_some_and(|it| it.asked >= time)
+    }
+
     pub(super) fn was_lately_in_dispute(&self, now: Time, peer: NodeId) -> bool {
         self.disputed.get(&peer).is_some_and(|&(at, _)| now - at < ADVERT_LIFETIME)
     }
