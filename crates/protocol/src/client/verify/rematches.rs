@@ -36,6 +36,10 @@ impl Rematches {
         now - *self.resting_since.get_or_insert(now) >= RESTS[self.tries.min(RESTS.len() - 1)]
     }
 
+    pub fn has_tried(&self) -> bool {
+        self.tries > 0
+    }
+
     /// Whether a try has failed, and the next is not due.
     pub fn is_resting(&self) -> bool {
         self.tries > 0 && self.resting_since.is_some()

@@ -122,6 +122,11 @@ impl Audit {
         self.lacking_since.is_some()
     }
 
+    /// Whether it has computed the disputed rows again, and still has no token.
+    pub fn is_deadlocked(&self) -> bool {
+        self.is_in_dispute() && self.rematches.has_tried()
+    }
+
     pub fn failed_at(&self, now: Time) -> Option<Time> {
         self.is_in_dispute().then_some(now).or(self.repaired_at)
     }
