@@ -23,8 +23,8 @@ const WATCHED: usize = 2;
 const BOOTSTRAP_CALLERS: u32 = 8;
 
 pub(super) struct Probes {
-    /// Peers that owe a pong, and when it is overdue.
-    pending: Vec<(NodeId, Time)>,
+    /// Peers that owe a pong, where they were pinged, and when it is overdue.
+    pending: Vec<(Contact, Time)>,
     /// The peers that this one has reported down, for as long as the table holds them to be.
     reported: Vec<NodeId>,
     /// The nearest live successor, as of this round.
@@ -56,7 +56,7 @@ impl Probes {
 
     /// Takes a pong. True if it answers the retry of a lost peer, which should then become a gossip partner.
     pub fn on_pong(&mut self, from: NodeId, was_lost: bool) -> bool {
-        self.pending.retain(|&(id, _)| id != from);
+        self.pending.retain(|(it, _)| it.id != from);
         was_lost && self.retried.take_if(|id| *id == from).is_some()
     }
 
@@ -76,8 +76,16 @@ impl Probes {
     /// Returns the peers that have just been found down. `late` is how much later than planned this tick runs.
     pub fn mark_overdue(&mut self, now: Time, late: Duration, local: &mut Local) -> Vec<NodeId> {
         self.pending.iter_mut().for_each(|(_, due)| *due += late);
-        let overdue = self.pending.extract_if(.., |&mut (_, due)| due <= now);
-        overdue.map(|(id, _)| id).filter(|&id| local.table.mark_down(now, id)).collect()
+        let mut down = Vec::new();
+        for (pinged, _) in Vec::from_iter(self.pending.extract_if(.., |&mut (_, due)| due <= now)) {
+            // A newcomer behind a router has no way in until it has found a relay.
+            if local.table.advert(pinged.id).is_some_and(|it| it.contact.address != pinged.address) {
+                self.probe_if_up(now, local, pinged.id);
+            } else if local.table.mark_down(now, pinged.id) {
+                down.push(pinged.id);
+            }
+        }
+        down
     }
 
     /// The same, and the probes of the next round if that is due.
@@ -118,9 +126,9 @@ impl Probes {
     }
 
     fn probe(&mut self, now: Time, local: &mut Local, contact: &Contact) {
-        if self.pending.iter().all(|&(id, _)| id != contact.id) {
+        if self.pending.iter().all(|(it, _)| it.id != contact.id) {
             // A false report costs its subject traffic, so a probe gets the slack twice.
-            self.pending.push((contact.id, now + local.table.answer_timeout(contact.id) + ANSWER_SLACK));
+            self.pending.push((contact.clone(), now + local.table.answer_timeout(contact.id) + ANSWER_SLACK));
             local.actions.ping(now, contact);
         }
     }
