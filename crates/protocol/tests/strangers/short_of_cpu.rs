@@ -418,3 +418,26 @@ fn it_tells_a_true_hole_within_five_seconds_or_one_dial_after_three_and_a_half()
         }
     }
 }
+
+#[test]
+fn a_client_whose_inputs_queue_starts_no_session_although_its_timers_are_punctual() {
+    let is_started = [0, 200].map(|backlog_ms| {
+        let mut swarm = Swarm::new(vec![Bench::new()]);
+        swarm.latency = Duration::from_millis(10);
+        swarm.ask(1, 2000);
+        swarm.client.on_backlog(Duration::from_millis(backlog_ms));
+        swarm.run_for_tokens(300);
+        let (asked, newcomer) = (swarm.now, swarm.ask(1, 1));
+        while swarm.now - asked < Duration::from_secs(5) {
+            match swarm.next() {
+                Seen::Message(it) if it.opening().is_some_and(|spec| spec.id.session == newcomer) => {
+                    return true;
+                }
+                Seen::Message(envelope) => swarm.deliver(envelope),
+                _ => {}
+            }
+        }
+        false
+    });
+    assert_eq!(is_started, [true, false]);
+}
