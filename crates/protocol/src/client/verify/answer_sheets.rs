@@ -18,6 +18,8 @@ pub(super) struct Sheet {
     pub asked: Time,
     /// By block, its first answer since it was last known to have been wrong.
     pub answers: FxHashMap<u16, u64>,
+    /// The last block in which its latest answers differed from those, with the new one and the old.
+    pub change: Option<(u16, [u64; 2])>,
 }
 
 impl AnswerSheets {
@@ -25,8 +27,8 @@ impl AnswerSheets {
         self.0.get(&peer)
     }
 
-    /// The sheet of a peer that has answered the test that it was `asked`. One with an answer that is not the `right` one is begun anew.
-    pub fn open(&mut self, peer: NodeId, asked: Time, right: impl Fn(u16) -> Option<u64>) -> &mut Sheet {
+    /// The sheet of a peer that has answered the test that it was `asked`.
+    pub fn open(&mut self, peer: NodeId, asked: Time) -> &mut Sheet {
         if self.0.len() >= MOST_DISPUTANTS
             && !self.0.contains_key(&peer)
             && let Some((_, oldest)) = self.0.iter().map(|(&peer, it)| (it.asked, peer)).min()
@@ -35,13 +37,27 @@ impl AnswerSheets {
         }
         let sheet = self.0.entry(peer).or_default();
         sheet.asked = sheet.asked.max(asked);
-        if sheet.answers.iter().any(|(&block, &hash)| right(block).is_some_and(|it| it != hash)) {
-            sheet.answers.clear();
-        }
         sheet
     }
 
     pub fn forget(&mut self, peer: NodeId) {
         self.0.remove(&peer);
+    }
+}
+
+impl Sheet {
+    /// Takes its peer's latest `answers`. They replace the earlier ones only if one of those is not the `known` one.
+    pub fn enter(
+        &mut self,
+        answers: impl Iterator<Item = (u16, u64)> + Clone,
+        known: impl Fn(u16) -> Option<u64>,
+    ) {
+        let change =
+            |(block, new)| Some((block, [new, *self.answers.get(&block).filter(|&&old| old != new)?]));
+        self.change = answers.clone().filter_map(change).last();
+        if self.answers.iter().any(|(&block, &hash)| known(block).is_some_and(|it| it != hash)) {
+            self.answers.clear();
+        }
+        answers.for_each(|(block, hash)| _ = self.answers.entry(block).or_insert(hash));
     }
 }

@@ -3,8 +3,8 @@
 //! A peer that has failed the known-answer test is *convicted*, and serves no session until it has passed. One that has only
 //! been in a dispute serves on, but no verified session leaves it further blocks to itself.
 //!
-//! A session's test compares holders with each other. Here every answer is also held against the client's own, and against that peer's
-//! [earlier ones](super::answer_sheets).
+//! A session's test compares holders with each other. A sole holder has nobody beside it, so it is held to the answers that the client
+//! knows, and to [its own earlier ones](super::answer_sheets).
 
 use std::time::Duration;
 
@@ -106,8 +106,8 @@ impl Reputation {
     }
 }
 
-/// Takes a peer's answers, for the blocks from `first` on. It is convicted if one is not the client's own, or not what it has said before.
-/// A convict is let off if it was `asked` after its conviction, and all are right that can be marked. Silence lets nobody off.
+/// Takes a peer's answers, for the blocks from `first` on. A convict is let off if it was `asked` after its conviction, and all are right
+/// that can be marked. Silence lets nobody off.
 pub(in crate::client) fn hear_answers(
     now: Time,
     shared: &mut Shared,
@@ -116,59 +116,56 @@ pub(in crate::client) fn hear_answers(
     first: u16,
     hashes: &[u64],
 ) {
-    let Shared { reputation, referee, prefix_cache, config, .. } = shared;
     if asked > now {
         return;
     }
+    let Shared { reputation, referee, prefix_cache, config, .. } = shared;
+    let Reputation { convicted, true_answers, agreed_answers, sheets, .. } = reputation;
     let answers = (first..config.model.blocks).zip(hashes.iter().copied());
-    let Reputation { convicted, true_answers, agreed_answers, sheets, .. } = &mut *reputation;
     let conviction = convicted.get(&peer);
-    // What other holders say counts here only against a convict, since two of them could otherwise convict all the rest.
     let known = |block| {
-        let hearsay = || conviction.and_then(|it| agreed_answers.get(&block).or(it.known.get(&block)));
-        true_answers.get(&block).or_else(hearsay).copied()
+        let sources = [&*true_answers, agreed_answers].into_iter().chain(conviction.map(|it| &it.known));
+        sources.into_iter().find_map(|it| it.get(&block).copied())
     };
-    let has_changed = sheets.get(peer).is_some_and(|sheet| {
-        answers.clone().any(|(block, hash)| sheet.answers.get(&block).is_some_and(|&it| it != hash))
-    });
-    let sheet = sheets.open(peer, asked, known);
-    let right = |block| known(block).or(sheet.answers.get(&block).copied());
-    let is_marked = answers.clone().any(|(block, _)| right(block).is_some());
-    let mistake = |(block, hash)| Some((block, [hash, right(block).filter(|&it| it != hash)?]));
-    let mistake = answers.clone().filter_map(mistake).last();
+    let sheet = sheets.open(peer, asked);
+    let is_marked = answers.clone().any(|it| known(it.0).is_some() || sheet.answers.contains_key(&it.0));
+    sheet.enter(answers.clone(), known);
+    if sheet.change.is_some() {
+        prefix_cache.forget(peer);
+    }
+    if conviction.is_none_or(|it| asked <= it.failed) || !is_marked {
+        return;
+    }
+    let right = |block| known(block).unwrap_or(sheet.answers[&block]);
+    let mistake =
+        answers.map(|(block, hash)| (block, [hash, right(block)])).filter(|(_, [a, b])| a != b).last();
     if let Some((block, [new, old])) = mistake.filter(|it| known(it.0).is_none()) {
         referee.on_split(now, block, vec![(peer, new), (peer, old)]);
     }
-    answers.for_each(|(block, hash)| _ = sheet.answers.entry(block).or_insert(hash));
-    let is_proven = mistake.is_some_and(|it| true_answers.contains_key(&it.0));
-    match convicted.get_mut(&peer) {
-        None if has_changed || mistake.is_some() => {
-            tracing::debug!(?peer, ?mistake, "a peer's answer has changed, or is not the client's own");
-            match is_proven {
-                true => reputation.prove_wrong(now, peer),
-                false => reputation.convict(now, peer, FxHashMap::default()),
-            }
-            prefix_cache.forget(peer);
+    match convicted.get_mut(&peer).filter(|_| mistake.is_some()) {
+        Some(it) => (it.failed, it.mistake) = (now, mistake),
+        None => {
+            convicted.remove(&peer);
+            sheet.change = None;
         }
-        Some(it) if asked > it.failed && mistake.is_some() => (it.failed, it.mistake) = (now, mistake),
-        Some(it) if asked > it.failed && is_marked => drop(convicted.remove(&peer)),
-        _ => {}
     }
 }
 
-/// Convicts the sole holder of some `blocks` if its answers are not those that two holders last agreed on. Nobody is left to outvote it.
+/// Convicts the sole holder of some `blocks` if its answers have changed, or are not the known ones. Nobody is there to outvote it.
 pub(super) fn judge_sole_holder(now: Time, shared: &mut Shared, peer: NodeId, blocks: Span) {
     let reputation = &mut shared.reputation;
     let Some(sheet) = reputation.sheets.get(peer).filter(|_| !reputation.is_convicted(peer)) else { return };
+    let change = sheet.change.map(|(block, [new, old])| (block, vec![(peer, new), (peer, old)]));
     let mistake = |block| {
-        let right = reputation.true_answers.get(&block).or(reputation.agreed_answers.get(&block))?;
-        Some((block, *sheet.answers.get(&block).filter(|&it| it != right)?, *right))
+        let right = *reputation.true_answers.get(&block).or(reputation.agreed_answers.get(&block))?;
+        let wrong = *sheet.answers.get(&block).filter(|&&it| it != right)?;
+        Some((block, vec![(peer, wrong), (shared.config.id, right)]))
     };
-    if let Some((block, wrong, right)) = blocks.blocks().filter_map(mistake).last() {
-        tracing::debug!(?peer, block, "a sole holder's answer is not the known one");
+    if let Some((block, said)) = change.or_else(|| blocks.blocks().filter_map(mistake).last()) {
+        tracing::debug!(?peer, block, "a sole holder's answer has changed, or is not the known one");
         reputation.convict(now, peer, FxHashMap::default());
         shared.prefix_cache.forget(peer);
-        shared.referee.on_split(now, block, vec![(peer, wrong), (shared.config.id, right)]);
+        shared.referee.on_split(now, block, said);
     }
 }
 

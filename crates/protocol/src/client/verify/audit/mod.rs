@@ -186,7 +186,7 @@ impl Audit {
         first: u16,
         hashes: &[u64],
     ) {
-        for (_, blocks) in self.sole().iter().filter(|it| it.0 == from) {
+        for (_, blocks) in self.sole().iter().chain(self.sole().relieved()).filter(|it| it.0 == from) {
             reputation::judge_sole_holder(now, shared, from, blocks);
         }
         self.test.mark(now, from, asked, first, hashes);
