@@ -158,6 +158,23 @@ fn a_new_address_reaches_everyone_at_once() {
 }
 
 #[test]
+fn a_peer_that_misses_a_ping_at_an_address_that_it_has_left_is_not_reported_down() {
+    let (mut swarm, peers) = settled(Strategy::default(), 8, 1);
+    let prober = peers[0];
+    let mover = *peers.iter().find(|&&node| swarm.region(node) != swarm.region(prober)).unwrap();
+    let id = swarm.id(mover);
+    swarm.cut = Some(swarm.region(mover) as u8);
+    swarm.with_member(prober, |member, now| member.probe(now, id));
+    swarm.run_for(0.01);
+    swarm.cut = None;
+    swarm.with_member(mover, |member, now| member.set_address(now, Address("relayed".into()), None));
+    for _ in 0..400 {
+        swarm.run_for(0.01);
+        assert!(swarm.sees(prober, mover));
+    }
+}
+
+#[test]
 fn peers_find_each_other_through_the_dht_whichever_of_them_gossip() {
     for (founder, joiners) in [
         (without_gossip(), without_gossip()),
