@@ -69,7 +69,7 @@ impl Server {
             return;
         };
         if replica.spec.receipts.is_some() && replica.computed > 0 {
-            self.self_test.on_answer_ended();
+            self.self_test.on_answer_ended(from);
         }
         let kept = if replica.spec.role == Role::Standby { replica.inputs.end() } else { replica.computed };
         if !retain || kept == 0 {

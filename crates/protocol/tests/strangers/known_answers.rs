@@ -16,3 +16,20 @@ fn a_flood_of_known_answer_tests_gets_few_answers_and_crowds_nobody_out() {
     };
     assert_eq!([flooder, honest].map(answers), [2, 1]);
 }
+
+fn is_answered(sent: &Sent) -> bool {
+    sent.iter().any(|it| matches!(it.1, Message::Answers { .. }))
+}
+
+#[test]
+fn a_peer_that_was_frozen_in_a_test_soon_takes_the_next() {
+    let (mut bench, client) = (Bench::new(), node(1));
+    bench.wait(1.0);
+    bench.hold_work();
+    bench.say(client, Message::KnownAnswerTest { stamp: 1 });
+    bench.wait(60.0);
+    bench.release_work();
+    assert!(is_answered(&bench.wait(0.0)));
+    bench.say(client, Message::KnownAnswerTest { stamp: 2 });
+    assert!(is_answered(&bench.wait(10.0)));
+}

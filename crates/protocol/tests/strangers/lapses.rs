@@ -66,6 +66,27 @@ fn a_sole_holder_that_goes_bad_between_two_answers_serves_again_only_once_it_has
 }
 
 #[test]
+fn a_convict_that_comes_back_with_other_blocks_serves_those_only_if_it_is_cured() {
+    for is_cured in [true, false] {
+        let mut swarm = swarm_of(&[FRONT, BACK], true);
+        assert!(ask(&mut swarm, of_length(20), &[]).is_right);
+        swarm.peers[1].is_damaged = true;
+        assert!(!ask(&mut swarm, of_length(20), &[]).is_right);
+        for (index, span) in [BACK, FRONT].into_iter().enumerate() {
+            let config = peer_config(swarm.peers[index].id(), span);
+            swarm.peers[index] = Bench::serving(PeerConfig { started_ms: 2 * config.started_ms, ..config });
+            swarm.peers[index].wait_until(swarm.now);
+        }
+        swarm.peers[1].is_damaged = !is_cured;
+        swarm.dht = Some(swarm.peers.iter().map(|bench| bench.peer.advert().clone()).collect());
+        swarm.gossip(swarm.dht.clone().unwrap());
+        let answers = [(); 3].map(|()| ask(&mut swarm, of_length(20), &[]));
+        assert_eq!(answers[2].is_right, is_cured);
+        assert!(answers.iter().all(|it| it.is_right || it.error().is_some()), "{answers:?}");
+    }
+}
+
+#[test]
 fn a_faulty_successor_is_held_to_the_answers_that_two_earlier_holders_agreed_on() {
     let mut swarm = swarm_of(&[ALL, ALL], false);
     ask(&mut swarm, of_length(20), &[]).is_right_but_for(&[]);

@@ -129,11 +129,15 @@ pub(in crate::client) fn hear_answers(
     };
     let sheet = sheets.open(peer, asked);
     let is_marked = answers.clone().any(|it| known(it.0).is_some() || sheet.answers.contains_key(&it.0));
+    if conviction.is_some() && !is_marked {
+        // It has come back with other blocks, and its own word for those must not let it off.
+        return answers.last().into_iter().for_each(|it| referee.on_split(now, it.0, vec![(peer, it.1)]));
+    }
     sheet.enter(answers.clone(), known);
     if sheet.change.is_some() {
         prefix_cache.forget(peer);
     }
-    if conviction.is_none_or(|it| asked <= it.failed) || !is_marked {
+    if conviction.is_none_or(|it| asked <= it.failed) {
         return;
     }
     let right = |block| known(block).unwrap_or(sheet.answers[&block]);
