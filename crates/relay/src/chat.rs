@@ -122,10 +122,14 @@ async fn answer(
     output.event(&Event::Seed { seed })?;
 
     let (mut context, mut limit) = (model.info().context, "the model's context");
+    // The swarm's room may be back by the next turn, so only this prompt is cut to it.
+    let mut cut_to_swarm = None;
     loop {
-        let (prompt, format, forgotten) = conversation.fit(model, context, generation.max_tokens)?;
-        if forgotten > 0 {
-            output.note(format_args!("forgot the oldest {} to fit {limit}", count(forgotten, "exchange")));
+        let shown = cut_to_swarm.as_mut().unwrap_or(&mut *conversation);
+        let (prompt, format, exchanges) = shown.fit(model, context, generation.max_tokens)?;
+        if exchanges > 0 {
+            output.event(&Event::LeftOut { exchanges })?;
+            output.note(format_args!("forgot the oldest {} to fit {limit}", count(exchanges, "exchange")));
         }
         let mut request = generation.request(prompt, usual.clone());
         let room = context.saturating_sub(request.prompt.len() as u32);
@@ -142,7 +146,8 @@ async fn answer(
             Err(Some(&GenerateError::TooLarge { most_positions, .. }))
                 if most_positions < context && transcript.generated().tokens.is_empty() =>
             {
-                (context, limit) = (most_positions, "the swarm's KV cache");
+                (context, limit) = (most_positions, "the swarm's KV cache, for this answer");
+                cut_to_swarm.get_or_insert_with(|| conversation.clone());
             }
             _ => {
                 result?;

@@ -72,6 +72,10 @@ pub enum Event {
     Seed {
         seed: u64,
     },
+    /// The oldest ones of `chat`'s conversation are not in its next prompt.
+    LeftOut {
+        exchanges: usize,
+    },
     Loading {
         blocks: [u16; 2],
     },

@@ -216,6 +216,8 @@ fn a_chat_goes_on_in_a_swarm_with_less_room_than_the_model_has() {
         Process::start(&mut relay(&format!("chat --join {} --seed 0", swarm.join))).fed(&questions);
     assert_eq!(chat.expect_exit(0).iter().filter(|line| line.is("done")).count(), 3);
     assert!(chat.stderr().contains("to fit the swarm's KV cache"));
+    let left_out = chat.lines.iter().filter(|line| line.is("left_out")).map(|line| &line.json["exchanges"]);
+    assert_eq!(Vec::from_iter(left_out), [1, 2], "each turn has the whole conversation to cut from");
 }
 
 #[test]
