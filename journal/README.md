@@ -102,6 +102,7 @@ Read these first, in this order.
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
+| [sole-holders-tested](sole-holders-tested.md) | a sole holder is held to its own earlier answers, and tested after an answer's last token |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
 | [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |

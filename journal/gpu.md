@@ -100,3 +100,13 @@ Not tried: any other GPU or driver, Windows, trained weights, the speed of exper
 - Our comments said that lanes are added by halves. The last four go `(0 + 1) + (2 + 3)`, as the prototype found.
 - A test of a full GPU expected a long prompt to need more working memory. On a slow device the scheduler cuts prompts small, so it never did.
   The test now fails an allocation of KV pages.
+
+## The later kernels on a card
+
+The kernels for Gemma, Qwen3.5, Muse Glimmer, the formats without kernels of their own, integer attention and experts in the machine's memory had run only in the emulator. On an H200 with driver 580.178, at 32cc2aa8:
+
+- With `RELAY_TEST_GPU=cuda`, 37 of `relay-gpu`'s 38 tests that need no Vulkan passed. The other always takes the emulator, whose library that machine lacked.
+- `real_shapes` gave the CPU's bits for all ten shapes.
+- `scripts/check-gpu.py 8b failover` gave the CPU's five digests, through four kills.
+
+Vulkan, several GPUs and the sanitizer were not run. A recurrent block takes 0.7 ms for one row and 110 ms for 512, of which the GPU's kernels are 0.1 and 2.3 ms.
