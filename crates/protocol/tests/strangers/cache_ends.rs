@@ -220,3 +220,35 @@ fn an_unverified_answer_returns_to_its_sole_holder_once_it_has_outgrown_the_one_
         });
     assert_eq!((outcome.tokens, outcome.error), (493, None));
 }
+
+#[test]
+fn a_holder_that_leaves_while_the_table_is_being_refreshed_lowers_no_limit() {
+    let mut swarm = sized(&[(ALL, 128), (ALL, 512)]);
+    swarm.peers[0] = Bench::sized(node(10), ALL, SURELY_SLOWER_MS * 20.0, 128);
+    // No search for holders ends, as when a node is silent.
+    (swarm.dht, swarm.sampling) = (None, Duration::from_millis(1));
+    let mut has_left = false;
+    let outcome = ask_while(&mut swarm, unlimited(100), |swarm, tokens, it| {
+        if tokens >= 2 && !std::mem::replace(&mut has_left, true) {
+            crate::disputants::farewell(swarm, 1);
+        }
+        !matches!(it.message, Message::SyncReply { .. }) || swarm.now - Time::ZERO > Duration::from_secs(60)
+    });
+    assert!(outcome.error.is_some() || outcome.tokens == 413, "{outcome:?}");
+}
+
+#[test]
+fn the_restart_of_a_smaller_witness_lifts_no_limit() {
+    let (mut swarm, mut left_at) = (sized(&[(ALL, 512), (ALL, 128)]), None);
+    let outcome = ask_while(&mut swarm, unlimited(20).verifying(Verify::Always), |swarm, tokens, _| {
+        if tokens >= 60 && left_at.is_none() {
+            let mut double = Bench::sized(SECOND, ALL, 5.0, 128);
+            double.wait_until(swarm.now);
+            double.peer.leave(double.now);
+            swarm.gossip([double.peer.advert().clone()]);
+            left_at = Some(swarm.now);
+        }
+        true
+    });
+    assert_eq!((outcome.tokens, outcome.error), (109, None));
+}
