@@ -33,6 +33,8 @@ def excuse(reason):
         return "the tools are there, and the kernel refuses" if any(words in reason for words in REFUSALS) else None
     if ("namespaces" in reason or "miniupnpd" in reason) and not can_install():
         return "only root on Debian can have the tools installed"
+    if "a second user" in reason and os.geteuid() != 0:
+        return "only root can be another user"
     if "NVIDIA" in reason and platform.machine() != "x86_64":
         return "there is no such package for this processor"
     return None

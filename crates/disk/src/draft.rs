@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use crate::Readers;
 use crate::folder::sync_parent;
+use crate::keeper::hand_over;
 
 const PREFIX: &str = ".relay-draft-";
 
@@ -25,19 +26,23 @@ impl Draft {
         static DRAFTS: AtomicU64 = AtomicU64::new(0);
         let mut options = OpenOptions::new();
         options.write(true).create_new(true);
-        if readers == Readers::Owner {
+        if readers != Readers::Usual {
             #[cfg(unix)]
             std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         }
-        loop {
+        let draft = loop {
             let number = DRAFTS.fetch_add(1, Ordering::Relaxed);
             let path = place.with_file_name(format!("{PREFIX}{}-{number}", process::id()));
             match options.open(&path) {
                 // Process ids come round again, and in containers at once.
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                file => return Ok(Draft { file: file?, path, place: place.into() }),
+                file => break Draft { file: file?, path, place: place.into() },
             }
+        };
+        if readers == Readers::Keeper {
+            hand_over(&draft.file, place)?;
         }
+        Ok(draft)
     }
 
     /// A draft that holds `bytes`.

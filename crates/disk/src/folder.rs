@@ -11,7 +11,7 @@ pub fn create_folder(path: &Path, readers: Readers) -> io::Result<()> {
     let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
     let missing: Vec<_> = path.ancestors().take_while(is_missing).collect();
     let mut builder = DirBuilder::new();
-    if readers == Readers::Owner {
+    if readers != Readers::Usual {
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     }
@@ -20,8 +20,11 @@ pub fn create_folder(path: &Path, readers: Readers) -> io::Result<()> {
 }
 
 pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    sync_names(parent.unwrap_or(Path::new(".")))
+    sync_names(parent(path))
+}
+
+pub(crate) fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {

@@ -19,6 +19,7 @@
 
 mod draft;
 mod folder;
+mod keeper;
 mod state;
 
 use std::path::Path;
@@ -26,6 +27,7 @@ use std::{fs, io};
 
 pub use draft::{Draft, is_draft};
 pub use folder::create_folder;
+pub use keeper::open_lock;
 pub use state::state_dir;
 
 /// Who may read a new file or folder. On Windows it inherits that from the user's folder.
@@ -33,6 +35,8 @@ pub use state::state_dir;
 pub enum Readers {
     /// For secrets.
     Owner,
+    /// For secrets in a folder that may be a service's. Root saves them as that service's user, who can then still read them.
+    Keeper,
     /// Whoever the user's umask allows.
     Usual,
 }
@@ -64,7 +68,7 @@ pub fn update(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     if !holds(path, bytes) {
         return replace(path, bytes, readers);
     }
-    if readers == Readers::Owner {
+    if readers != Readers::Usual {
         // This fails where the file system has no modes.
         #[cfg(unix)]
         let _ = fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600));

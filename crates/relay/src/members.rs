@@ -57,7 +57,7 @@ struct Founded {
 pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<()> {
     let Founded { folder, members, files, list_file } = Founded::find(data)?;
     // Two commands at once must not write over each other's names. Some file systems have no locks.
-    let lock = File::create(list_file.with_extension("lock"));
+    let lock = relay_disk::open_lock(&list_file.with_extension("lock"));
     let _ = lock.as_ref().map(File::lock);
 
     let way_in =
@@ -66,7 +66,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
     let others = memory.peers();
     files.catch_up(&own, &others).await?;
     members.until_asked().await;
-    let (mut list, is_whole) = MemberList::read(&list_file);
+    let (mut list, is_whole) = MemberList::read(&list_file)?;
     if !is_whole {
         output.warn(format_args!(
             "{} was lost or damaged, so names may be missing here; those people stay members, and `remove --unlisted` \
@@ -213,7 +213,7 @@ impl Founded {
 pub fn keep_way_in(way_in: &Invitation, node: &NodeOptions, key_file: Option<&Path>, output: Output) {
     let Some((key, key_file)) = node.key.zip(key_file) else { return };
     let file = address_file(&MemberList::beside(key_file, key));
-    if let Err(error) = relay_disk::update(&file, way_in.to_string().as_bytes(), Readers::Owner) {
+    if let Err(error) = relay_disk::update(&file, way_in.to_string().as_bytes(), Readers::Keeper) {
         output.warn(format_args!(
             "cannot write {}, so invitations may name an old address: {error}",
             file.display()

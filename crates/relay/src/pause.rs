@@ -115,8 +115,7 @@ impl Switch {
 
     /// It may be another user's, who runs the peer or has paused it.
     fn open_lock(&self) -> io::Result<File> {
-        let path = self.0.join(SERVING);
         relay_disk::create_folder(&self.0, Readers::Owner)?;
-        File::open(&path).or_else(|_| File::options().append(true).create(true).open(&path))
+        relay_disk::open_lock(&self.0.join(SERVING))
     }
 }

@@ -15,6 +15,7 @@ use relay_net::{JoinAddress, JoinTarget, MemberName, Members, NetError, Removal,
 use tokio::task::spawn_blocking;
 
 use super::pin::key_hash;
+use crate::failure::BadInput;
 
 /// How often a running command compares its files with what it knows.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -37,10 +38,16 @@ impl MemberList {
         key_file.with_file_name(format!("members-{}", key_hash(key)))
     }
 
-    /// It also says whether the file is there and whole.
-    pub fn read(file: &Path) -> (MemberList, bool) {
+    /// It also says whether the file is there and whole. One that cannot be read is not lost, and may have removals.
+    pub fn read(file: &Path) -> Result<(MemberList, bool), BadInput> {
         // A pipe would be waited for.
-        let bytes = file.is_file().then(|| fs::read(file).ok()).flatten().unwrap_or_default();
+        let bytes = file.is_file().then(|| fs::read(file)).transpose().map_err(|error| {
+            BadInput(format!(
+                "cannot read {}, which says who has been removed: {error}; give it to the user who runs this command",
+                file.display()
+            ))
+        })?;
+        let bytes = bytes.unwrap_or_default();
         let mut list = MemberList::default();
         for line in String::from_utf8_lossy(&bytes).lines() {
             match Vec::from_iter(line.split(' '))[..] {
@@ -54,11 +61,11 @@ impl MemberList {
             }
         }
         let is_whole = list.text().as_bytes() == bytes;
-        (list, is_whole)
+        Ok((list, is_whole))
     }
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
-        relay_disk::update(file, self.text().as_bytes(), Readers::Owner)
+        relay_disk::update(file, self.text().as_bytes(), Readers::Keeper)
     }
 
     pub fn removal_of(&self, name: &MemberName) -> Option<&Removal> {
@@ -111,30 +118,28 @@ impl MemberFiles {
     }
 
     /// Learns of removals from the files and from these nodes. Only the founder's list, if it is whole, needs nobody's word.
-    pub async fn catch_up(&self, named: &[JoinTarget], remembered: &[JoinAddress]) -> Result<(), NetError> {
+    pub async fn catch_up(&self, named: &[JoinTarget], remembered: &[JoinAddress]) -> anyhow::Result<()> {
+        let founder_s = self.founder_s.as_deref().map(MemberList::read).transpose()?;
+        for copy in &self.copies {
+            MemberList::read(copy)?;
+        }
         self.merge();
         IN_USE.lock().expect("no holder of the lock panics").push(self.clone());
-        if self
-            .founder_s
-            .as_deref()
-            .map(MemberList::read)
-            .is_some_and(|(list, is_whole)| is_whole && !list.may_lack_removals)
-        {
+        if founder_s.is_some_and(|(list, is_whole)| is_whole && !list.may_lack_removals) {
             self.members.assume_current();
         }
         self.members.catch_up(named, remembered).await;
         self.merge();
-        self.members.check_own_pass()
+        Ok(self.members.check_own_pass()?)
     }
 
     /// A copy that cannot be written is no reason to stop, since no node relies on its copy alone.
     pub fn merge(&self) {
-        self.founder_s
-            .iter()
-            .chain(&self.copies)
-            .for_each(|file| MemberList::read(file).0.teach(self.members));
+        let learn = |file: &Path| MemberList::read(file).map(|(list, _)| list.teach(self.members));
+        let _ = self.founder_s.as_deref().map(learn);
+        let readable = Vec::from_iter(self.copies.iter().filter(|file| learn(file).is_ok()));
         let list = MemberList { removals: self.members.removals(), ..MemberList::default() };
-        for file in self.copies.iter().filter(|_| !list.removals.is_empty()) {
+        for file in readable.into_iter().filter(|_| !list.removals.is_empty()) {
             let _ = file.parent().map(|folder| relay_disk::create_folder(folder, Readers::Owner));
             let _ = (!relay_disk::holds(file, list.text().as_bytes())).then(|| list.write(file));
         }
