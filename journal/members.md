@@ -32,8 +32,9 @@ The certificate rides in Noise's payload. An exchange after the handshake would 
 The first sketch was one signed list with a version. It fails on the founder's old disk: her next list has a higher version, lacks Eve, and lets Eve back in everywhere.
 So each removal is signed by itself, and nodes take the union. No file that is lost, damaged or old can take one back.
 
-A removal names a person and a time, and not a key. A founder who has lost her list can then still remove by name, and a name that is added again gets a later time.
-Serial numbers in the place of times fail open: with an old disk she would void the first invitation, and leave the second.
+A removal names a person and a time, and not a key. A founder who has lost her list can then still remove by name. An invitation names the removal that it follows, if any, and each later one voids it.
+Serial numbers in the place of times fail open: with an old disk she would void the first invitation, and leave the second. At first an invitation bore the time of its making, which
+[failed open under a slow clock](bugs/members-a-removal-by-a-slow-clock.md). Now the clock matters only to a founder who does not know of the name's last removal.
 
 Each handshake compares a digest of the removals, and sends them all if it differs. A removal that comes later is passed on over every open connection.
 So any two connected nodes know the same, and nothing polls. Asking a random peer every 10 s would have kept the minute too, but a client would then have gone on trusting a hop that all its other hops had cut off.
@@ -83,6 +84,7 @@ At first a peer refused weights while it was not current. A founder who had been
 
 - Nodes that reach nobody who knows go on serving Eve: one side of a cut, or a peer that comes back and finds only Eve and a second member who is removed too, or was away too.
 - A founder whose whole machine is put back to an old state, and who reaches nobody who knows, believes her list.
+- A name was removed and added again, and the founder has since gone back to a disk from before both. If she also reaches nobody who knows, and her clock is before that removal, her next one is void.
 - A client that has not heard of the removal, and reaches only Eve's peers, sends her its prompt.
 - Eve keeps the weights and rows that she had. She can use another member's invitation or gateway, if given one. She can still reach a handshake, and learns the name of the member who answers.
 - A swarm with one shared key cannot be changed over while it runs, since its nodes know no founder's key to check a removal by.

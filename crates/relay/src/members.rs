@@ -10,7 +10,7 @@ use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey};
 
 use crate::failure::BadInput;
 use crate::output::{Event, Output, count, date, table};
-use crate::swarm::member_list::{MemberFiles, MemberList};
+use crate::swarm::member_list::{Invited, MemberFiles, MemberList};
 use crate::swarm::{Invitation, Memory, founder};
 
 /// An invitation names so many peers beside the founder's, so that it works while that is off.
@@ -106,7 +106,8 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                     ))
                 );
                 let pass = members.invite(name.clone())?;
-                list.invited.insert(name.clone(), pass.invited_ms());
+                list.invited
+                    .insert(name.clone(), Invited { made_ms: unix_ms(), follows_ms: pass.follows_ms() });
                 passes.push((name, pass));
             }
             let mut peers = members.greet_all(&others).await;
@@ -137,7 +138,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                         "`{name}` is not in `relay members list`; if that has lost the name, give --unlisted"
                     ))
                 );
-                members.remove(name.clone(), list.invited.get(name).copied().unwrap_or(0))?;
+                members.remove(name.clone(), list.invited.get(name).map_or(0, |it| it.follows_ms))?;
             }
             // A full disk must not keep the swarm from hearing of it.
             let saved = save(&mut list);
@@ -160,6 +161,10 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
     }
 }
 
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     let mut names = Vec::from_iter(list.invited.keys().chain(list.removals.iter().map(|it| &it.name)));
     names.sort();
@@ -171,7 +176,7 @@ fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     };
     let mut lines = vec![["member", "invited", "removed"].map(String::from)];
     for name in names {
-        let invited_ms = list.invited.get(name).copied();
+        let invited_ms = list.invited.get(name).map(|it| it.made_ms);
         let removed_ms = list.removal_of(name).filter(|_| !list.is_member(name)).map(|it| it.removed_ms);
         output.event(&Event::Member { member: name.to_string(), invited_ms, removed_ms })?;
         lines.push([

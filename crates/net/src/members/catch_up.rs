@@ -74,7 +74,7 @@ impl Freshness {
     pub fn on_compared(&mut self, theirs: &Certificate, is_current: bool, own: &Certificate) -> bool {
         let name = &theirs.name;
         // An earlier invitation of the same name may be the very one that has leaked.
-        let is_own = *name == own.name && theirs.invited_ms == own.invited_ms;
+        let is_own = *name == own.name && theirs.follows_ms == own.follows_ms;
         if is_current && (is_own || *name == MemberName::founder()) {
             return !std::mem::replace(&mut self.answers.is_vouched_for, true);
         }

@@ -104,7 +104,7 @@ impl Visit {
         let listener =
             (certificate.name != own.name).then_some(self.members).inspect(|members| members.on_heard());
         let mut state = self.members.lock();
-        if state.removal_of(&certificate.name, certificate.invited_ms).is_some() {
+        if state.removal_of(&certificate.name, certificate.follows_ms).is_some() {
             return Err(refusal("its member has been removed"));
         }
         if state.freshness.absences == self.absences
@@ -122,7 +122,7 @@ impl Visit {
 
     /// One who is removed hears only that.
     async fn tell(&self, to: &Certificate, socket: &mut impl Socket) -> io::Result<()> {
-        let theirs = self.members.lock().removal_of(&to.name, to.invited_ms).cloned();
+        let theirs = self.members.lock().removal_of(&to.name, to.follows_ms).cloned();
         let mut bytes = Vec::new();
         for removal in theirs.map_or_else(|| self.members.removals(), |theirs| vec![theirs]) {
             let removal = postcard::to_stdvec(&removal).expect("it is plain data");

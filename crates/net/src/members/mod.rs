@@ -88,14 +88,15 @@ impl Members {
     /// A new pass, which no removal that is known voids.
     pub fn invite(&self, name: MemberName) -> Result<Pass, NetError> {
         self.check_may_sign_for(&name)?;
-        let earliest = self.lock().removals.get(&name).map_or(0, |it| it.removed_ms.saturating_add(1));
-        Ok(Pass::issue(&self.keys, rand::random(), name, unix_ms().max(earliest)))
+        let follows_ms = self.last_removed_ms(&name);
+        Ok(Pass::issue(&self.keys, rand::random(), name, follows_ms))
     }
 
-    /// Voids all passes of `name` up to now, or up to `invited_ms` if the clock has been set back since then.
-    pub fn remove(&self, name: MemberName, invited_ms: u64) -> Result<(), NetError> {
+    /// Voids all passes of `name`, however slow the clock is. The latest that the founder has noted has `follows_ms`.
+    pub fn remove(&self, name: MemberName, follows_ms: u64) -> Result<(), NetError> {
         self.check_may_sign_for(&name)?;
-        self.learn(Removal::issue(&self.keys, name, unix_ms().max(invited_ms)))
+        let earliest = self.last_removed_ms(&name).max(follows_ms).saturating_add(1);
+        self.learn(Removal::issue(&self.keys, name, unix_ms().max(earliest)))
             .map_err(|_| NetError::NotFounder)
     }
 
@@ -106,7 +107,9 @@ impl Members {
 
     /// Shuts that member out, and cuts its connections. It is an error if the founder has not signed `removal`.
     pub fn learn(&self, removal: Removal) -> io::Result<()> {
-        let is_known = |state: &State| state.removal_of(&removal.name, removal.removed_ms).is_some();
+        let is_known = |state: &State| {
+            state.removals.get(&removal.name).is_some_and(|it| it.removed_ms >= removal.removed_ms)
+        };
         if is_known(&self.lock()) {
             return Ok(());
         }
@@ -118,7 +121,7 @@ impl Members {
         }
         let mut state = self.lock();
         if !is_known(&state) {
-            state.connections.retain(|(_, it, _)| it.name != removal.name || !removal.voids(it.invited_ms));
+            state.connections.retain(|(_, it, _)| it.name != removal.name || !removal.voids(it.follows_ms));
             state.learned.push((Instant::now(), removal.name.clone()));
             state.removals.insert(removal.name.clone(), removal);
             state.digest = None;
@@ -129,8 +132,8 @@ impl Members {
 
     /// An error once this process has heard that its own pass is void.
     pub fn check_own_pass(&self) -> Result<(), NetError> {
-        let Certificate { name, invited_ms, .. } = &self.pass.certificate;
-        self.lock().removal_of(name, *invited_ms).map_or(Ok(()), |_| Err(NetError::Removed(name.clone())))
+        let Certificate { name, follows_ms, .. } = &self.pass.certificate;
+        self.lock().removal_of(name, *follows_ms).map_or(Ok(()), |_| Err(NetError::Removed(name.clone())))
     }
 
     /// The removals that have been learned since `told` was last passed here. The task is woken by any change.
@@ -159,6 +162,10 @@ impl Members {
 
     pub(crate) fn founder_secret(&self) -> Option<[u8; 32]> {
         self.is_founder().then(|| self.pass.secret())
+    }
+
+    fn last_removed_ms(&self, name: &MemberName) -> u64 {
+        self.lock().removals.get(name).map_or(0, |it| it.removed_ms)
     }
 
     fn check_may_sign_for(&self, name: &MemberName) -> Result<(), NetError> {
@@ -196,8 +203,8 @@ impl fmt::Debug for Members {
 }
 
 impl State {
-    fn removal_of(&self, name: &MemberName, invited_ms: u64) -> Option<&Removal> {
-        self.removals.get(name).filter(|removal| removal.voids(invited_ms))
+    fn removal_of(&self, name: &MemberName, follows_ms: u64) -> Option<&Removal> {
+        self.removals.get(name).filter(|removal| removal.voids(follows_ms))
     }
 
     fn digest(&mut self) -> [u8; 32] {

@@ -17,7 +17,9 @@ pub struct MemberName(String);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Certificate {
     pub name: MemberName,
-    pub invited_ms: u64,
+    /// The [`Removal::removed_ms`] of the name's last removal before it was made, or 0. Any later one voids it, whatever the
+    /// founder's clock said at either.
+    pub follows_ms: u64,
     signature: Signature,
 }
 
@@ -29,14 +31,14 @@ pub struct Pass {
     pub(crate) certificate: Certificate,
 }
 
-/// The founder's word that all invitations up to some time that bear a name are void.
+/// The founder's word that all invitations that bear a name are void, but for those that were made in the knowledge of this.
 ///
 /// It needs no record of those invitations, and nothing takes it back. So lists of removals are merged, and never replaced.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Removal {
     /// Who is removed.
     pub name: MemberName,
-    /// In milliseconds since 1970, by the founder's clock.
+    /// In milliseconds since 1970, by the founder's clock, but always after the name's removal before.
     pub removed_ms: u64,
     signature: Signature,
 }
@@ -45,7 +47,7 @@ pub struct Removal {
 #[derive(Serialize)]
 pub(crate) enum Statement<'a> {
     /// By the founder.
-    IsMember { name: &'a MemberName, invited_ms: u64, key: NodeId },
+    IsMember { name: &'a MemberName, follows_ms: u64, key: NodeId },
     /// By the founder.
     IsRemoved { name: &'a MemberName, removed_ms: u64 },
     /// By a member.
@@ -103,21 +105,21 @@ impl fmt::Display for MemberName {
 
 impl Certificate {
     pub fn is_of(&self, key: NodeId, founder: NodeId) -> bool {
-        let Certificate { name, invited_ms, signature } = self;
-        Statement::IsMember { name, invited_ms: *invited_ms, key }.is_signed(founder, signature)
+        let Certificate { name, follows_ms, signature } = self;
+        Statement::IsMember { name, follows_ms: *follows_ms, key }.is_signed(founder, signature)
     }
 }
 
 impl Pass {
-    pub(crate) fn issue(founder: &Identity, secret: [u8; 32], name: MemberName, invited_ms: u64) -> Pass {
+    pub(crate) fn issue(founder: &Identity, secret: [u8; 32], name: MemberName, follows_ms: u64) -> Pass {
         let key = Identity::from_secret(secret).id();
-        let signature = Statement::IsMember { name: &name, invited_ms, key }.sign(founder);
-        Pass { founder: founder.id(), secret, certificate: Certificate { name, invited_ms, signature } }
+        let signature = Statement::IsMember { name: &name, follows_ms, key }.sign(founder);
+        Pass { founder: founder.id(), secret, certificate: Certificate { name, follows_ms, signature } }
     }
 
-    /// When it was made, in milliseconds since 1970.
-    pub fn invited_ms(&self) -> u64 {
-        self.certificate.invited_ms
+    /// The time of the removal that it is made to follow, or 0.
+    pub fn follows_ms(&self) -> u64 {
+        self.certificate.follows_ms
     }
 
     pub(crate) fn secret(&self) -> [u8; 32] {
@@ -142,8 +144,8 @@ impl Removal {
             .is_signed(founder, &self.signature)
     }
 
-    /// Whether it voids an invitation of its name that was made then.
-    pub fn voids(&self, invited_ms: u64) -> bool {
-        invited_ms <= self.removed_ms
+    /// Whether it voids an invitation of its name that follows the removal at that time.
+    pub fn voids(&self, follows_ms: u64) -> bool {
+        follows_ms < self.removed_ms
     }
 }

@@ -65,7 +65,7 @@ async fn nothing_that_all_members_have_lets_anybody_in() {
         SwarmKey::of(eve),
         SwarmKey::from_bytes(eve.shared_key()),
         altered(&|pass| pass.certificate.name = name("evy")),
-        altered(&|pass| pass.certificate.invited_ms = u64::MAX),
+        altered(&|pass| pass.certificate.follows_ms = u64::MAX),
         altered(&|pass| pass.certificate = bob.pass.certificate.clone()),
         altered(&|pass| *pass = other_founder.pass.clone()),
         altered(&|pass| {
@@ -109,9 +109,24 @@ fn only_the_founder_removes_and_no_older_word_takes_that_back() {
     let (first, again) = (ada.removals().remove(0), invite(ada, "Bob"));
     [bob, again].into_iter().for_each(|pass| pass.learn(first.clone()).unwrap());
     assert!(bob.check_own_pass().is_err() && again.check_own_pass().is_ok());
-    ada.remove(name("bob"), again.pass.invited_ms()).unwrap();
+    ada.remove(name("bob"), again.pass.follows_ms()).unwrap();
     [ada.removals().remove(0), first].into_iter().for_each(|removal| again.learn(removal).unwrap());
     assert!(again.check_own_pass().is_err());
+}
+
+#[test]
+fn a_removal_voids_an_invitation_that_the_founder_has_no_note_of_however_slow_her_clock_is() {
+    let ada = founder();
+    let first = invite(ada, "eve");
+    first.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
+    assert!(first.check_own_pass().is_err());
+
+    // Her clock was a year ahead at one removal, and is right at the next.
+    ada.learn(Removal::issue(&ada.keys, name("eve"), unix_ms() + 365 * 86_400_000)).unwrap();
+    let second = invite(ada, "eve");
+    ada.remove(name("eve"), 0).unwrap();
+    second.learn(ada.removals().remove(0)).unwrap();
+    assert!(second.check_own_pass().is_err());
 }
 
 #[tokio::test]

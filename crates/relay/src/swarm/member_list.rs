@@ -25,11 +25,19 @@ static IN_USE: Mutex<Vec<MemberFiles>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 pub struct MemberList {
-    /// When each was last invited, in milliseconds since 1970. Only the founder's list has them.
-    pub invited: BTreeMap<MemberName, u64>,
+    /// The last invitation of each. Only the founder's list has them.
+    pub invited: BTreeMap<MemberName, Invited>,
     pub removals: Vec<Removal>,
     /// It was written anew after a loss, and the swarm has yet to fill it in.
     pub may_lack_removals: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Invited {
+    /// When it was made, in milliseconds since 1970. It is only shown.
+    pub made_ms: u64,
+    /// As in [`Pass::follows_ms`](relay_net::Pass::follows_ms).
+    pub follows_ms: u64,
 }
 
 impl MemberList {
@@ -51,7 +59,13 @@ impl MemberList {
         let mut list = MemberList::default();
         for line in String::from_utf8_lossy(&bytes).lines() {
             match Vec::from_iter(line.split(' '))[..] {
-                ["invited", name, ms] => list.invited.extend(name.parse().ok().zip(ms.parse().ok())),
+                ["invited", name, made, follows] => {
+                    if let (Ok(name), Ok(made_ms), Ok(follows_ms)) =
+                        (name.parse(), made.parse(), follows.parse())
+                    {
+                        list.invited.insert(name, Invited { made_ms, follows_ms });
+                    }
+                }
                 ["removed", _, digits] => {
                     let bytes = HEXLOWER.decode(digits.as_bytes()).unwrap_or_default();
                     list.removals.extend(postcard::from_bytes::<Removal>(&bytes));
@@ -75,7 +89,7 @@ impl MemberList {
     pub fn is_member(&self, name: &MemberName) -> bool {
         self.invited
             .get(name)
-            .is_some_and(|&ms| self.removal_of(name).is_none_or(|removal| !removal.voids(ms)))
+            .is_some_and(|it| self.removal_of(name).is_none_or(|removal| !removal.voids(it.follows_ms)))
     }
 
     /// A line that is damaged fails its signature.
@@ -85,8 +99,8 @@ impl MemberList {
 
     fn text(&self) -> String {
         let mut text = String::from(if self.may_lack_removals { "incomplete\n" } else { "" });
-        for (name, ms) in &self.invited {
-            let _ = writeln!(text, "invited {name} {ms}");
+        for (name, Invited { made_ms, follows_ms }) in &self.invited {
+            let _ = writeln!(text, "invited {name} {made_ms} {follows_ms}");
         }
         for removal in &self.removals {
             let bytes = postcard::to_stdvec(removal).expect("it is plain data");
