@@ -12,4 +12,4 @@
 
 **Attacked.** [Two equal lines of anything](commands-note-of-two-equal-lines.md) still passed.
 
-**Cost.** None. A wrong digit in an earlier release's single line still cannot be told. Of all 180 wrong bits and cuts of one note, one gets through: `seeded-24` cut to `seeded-2`, another test model's label.
+**Cost.** None. [A wrong digit in an earlier release's single line](commands-a-wrong-digit-in-a-key-s-note.md) still passed. Of all 180 wrong bits and cuts of one note, one gets through: `seeded-24` cut to `seeded-2`, another test model's label.

@@ -204,16 +204,33 @@ fn owner(folder: &Path) -> anyhow::Result<Label> {
     }
 }
 
-/// A note of one line cannot be checked. It is made whole if it names `model`, and refused if it may be the start of its name.
+/// A note of one line cannot be checked. It is made whole if it names `model`, and refused if it may once have.
+/// Any note is refused if the folder's last run shows that the key is another model's.
 fn owns_first_key(folder: &Path, model: &Label) -> anyhow::Result<bool> {
     let (owner, file) = (owner(folder)?, folder.join(OWNER_FILE));
-    if owner != *model && model.0.starts_with(&owner.0) && relay_disk::holds(&file, owner.0.as_bytes()) {
+    let memory = Memory::cached(folder.into());
+    let has_first_key = hash_in(&folder.join(KEY_FILE)).is_some_and(|hash| memory.key_hash() == Some(&hash));
+    let proven = memory.label().filter(|last| has_first_key && memory.had_own_key(last) == Some(true));
+    let is_doubtful = || {
+        let is_unchecked = fs::read_to_string(&file).is_ok_and(|text| text.lines().count() == 1);
+        let is_cut = model.0.starts_with(&owner.0) && relay_disk::holds(&file, owner.0.as_bytes());
+        // Two hashes are never alike by chance, but two test models' labels are.
+        let is_suspect = !model.0.contains('-') || memory.founded_privately().as_ref() == Some(model);
+        owner != *model && (is_cut || is_unchecked && is_suspect && are_alike(&owner, model))
+    };
+    if proven.map_or_else(is_doubtful, |proven| proven != owner) {
         bail!(damaged(&file));
     }
     if owner == *model && folder.join(KEY_FILE).exists() && !relay_disk::holds(&file, &note(model)) {
         let _ = set_owner(folder, model);
     }
     Ok(owner == *model)
+}
+
+/// Whether they are as long, and differ in at most a quarter of their letters.
+fn are_alike(one: &Label, other: &Label) -> bool {
+    let differences = one.0.bytes().zip(other.0.bytes()).filter(|(one, other)| one != other).count();
+    one.0.len() == other.0.len() && 4 * differences <= one.0.len()
 }
 
 fn damaged(note: &Path) -> BadInput {

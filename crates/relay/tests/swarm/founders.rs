@@ -231,6 +231,30 @@ fn a_note_that_is_cut_to_another_model_s_label_founds_no_other_swarm() {
 }
 
 #[test]
+fn a_note_with_a_wrong_digit_founds_no_other_swarm_and_gives_the_key_to_none() {
+    let is_refused = |ada: &Machine, model: &str| {
+        let mut command = ada.run(&format!("serve --invite {HERE} --model {model} --data own"));
+        let outcome = command.next_line().unwrap();
+        outcome.is("error") && outcome.text("message").contains("swarm.key.model is damaged")
+    };
+    for (model, has_run_another) in [("seeded:2", false), ("tiny.gguf", false), ("tiny.gguf", true)] {
+        let (ada, flags) = (Machine::new(), format!("--model {model} --data own"));
+        Gguf::tiny(2).write(&ada.path(""), "tiny.gguf");
+        let (first, file) = (found(&ada, &flags), ada.path("own/swarm.key.model"));
+        if has_run_another {
+            found(&ada, "--model seeded:4 --data own");
+        }
+        let label = fs::read_to_string(&file).unwrap().lines().next().unwrap().to_owned();
+        let wrong = format!("{}{}", &label[..label.len() - 1], if label.ends_with('3') { 2 } else { 3 });
+        fs::write(&file, wrong).unwrap();
+        assert!(is_refused(&ada, model));
+        assert!(model != "seeded:2" || is_refused(&ada, "seeded:3"));
+        fs::write(&file, label).unwrap();
+        assert_eq!(found(&ada, &flags), first);
+    }
+}
+
+#[test]
 fn two_equal_lines_that_are_no_label_found_no_other_swarm() {
     let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
     found(&ada, flags);
