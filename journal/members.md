@@ -59,7 +59,7 @@ A sleep of 30 s counts as a restart, by the wall's clock, since the monotonic on
 otherwise a lone peer would stop serving half a minute after the founder left.
 
 The founder needs nobody's word while her list is whole, or no swarm could begin. If it is lost or damaged she is like any other peer, until two members have filled it in.
-A client asks too, but then goes on with whoever has answered. Otherwise one volunteer and one user would need the founder.
+A client asks too, and gives all the same 2 s, but then goes on with whoever has answered. Otherwise one volunteer and one user would need the founder.
 
 ## Use and credit
 

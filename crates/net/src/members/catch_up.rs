@@ -81,7 +81,14 @@ impl Freshness {
         *name != own.name && !self.has_witnesses() && self.answers.witnesses.insert(name.clone())
     }
 
-    fn has_yet_to_ask(&self) -> bool {
+    /// A member who turns out to be removed has been no witness. A process that is current already has heard of that in time.
+    pub fn on_removed(&mut self, name: &MemberName) {
+        if !self.is_current() {
+            self.answers.witnesses.remove(name);
+        }
+    }
+
+    pub fn has_yet_to_ask(&self) -> bool {
         !self.answers.is_vouched_for && !self.answers.has_asked_all
     }
 
@@ -103,7 +110,7 @@ impl Members {
         if !is_kept_up {
             tokio::spawn(self.keep_up());
         }
-        self.until(|state| state.freshness.has_witnesses() || !state.freshness.has_yet_to_ask()).await;
+        self.until_asked().await;
     }
 
     /// Greets each of `nodes`, which then knows of all the removals that this process does. Returns those that have answered

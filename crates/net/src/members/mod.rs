@@ -122,6 +122,7 @@ impl Members {
         let mut state = self.lock();
         if !is_known(&state) {
             state.connections.retain(|(_, it, _)| it.name != removal.name || !removal.voids(it.follows_ms));
+            state.freshness.on_removed(&removal.name);
             state.learned.push((Instant::now(), removal.name.clone()));
             state.removals.insert(removal.name.clone(), removal);
             state.digest = None;

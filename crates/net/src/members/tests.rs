@@ -234,3 +234,28 @@ async fn a_leaked_invitation_does_not_vouch_for_the_one_that_has_replaced_it() {
     let _his = peer(bob, 0, &[&thief_s]).await;
     assert!(!bob.may_serve());
 }
+
+#[tokio::test]
+async fn two_quick_members_do_not_spare_a_client_the_wait_for_the_founder() {
+    let ada = founder();
+    let [bob, eve, mal] = ["bob", "eve", "mal"].map(|who| invite(ada, who));
+    let (hers, his) = (peer(eve, 0, &[]).await, peer(mal, 0, &[]).await);
+    let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let founder_s = JoinTarget::from(slow.local_addr().unwrap());
+    bob.catch_up(&[founder_s, hers.address().into(), his.address().into()], &[]).await;
+    assert!(!bob.lock().freshness.has_yet_to_ask());
+}
+
+#[tokio::test]
+async fn a_member_who_turns_out_to_be_removed_is_no_witness() {
+    let ada = founder();
+    let [bob, carol, dave, eve] = ["bob", "carol", "dave", "eve"].map(|who| invite(ada, who));
+    let his = peer(bob, 0, &[]).await;
+    assert!(is_let_in(SwarmKey::of(eve), &his).await);
+    ada.remove(name("eve"), 0).unwrap();
+    carol.learn(ada.removals().remove(0)).unwrap();
+    assert!(is_let_in(SwarmKey::of(carol), &his).await);
+    assert!(!bob.may_serve());
+    assert!(is_let_in(SwarmKey::of(dave), &his).await);
+    assert!(bob.may_serve());
+}
