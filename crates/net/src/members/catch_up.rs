@@ -144,6 +144,12 @@ impl Members {
         freshness.is_current()
     }
 
+    /// Whether it has asked all, and must wait for more answers, which may take any time.
+    pub(crate) fn is_kept_waiting(&self) -> bool {
+        let freshness = &self.lock().freshness;
+        !freshness.has_yet_to_ask() && !freshness.is_current()
+    }
+
     pub(crate) fn remember(&self, peer: &JoinAddress) {
         let (peer, remembered) = (JoinTarget::from(peer), &mut self.lock().freshness.remembered);
         remembered.retain(|known| known.id() != peer.id());

@@ -195,6 +195,24 @@ async fn a_peer_that_wakes_computes_nothing_until_two_members_have_answered() {
 }
 
 #[tokio::test]
+async fn a_peer_that_waits_for_word_of_removals_is_no_holder_meanwhile() {
+    let ada = founder();
+    let [bob, carol, dave] = ["bob", "carol", "dave"].map(|who| invite(ada, who));
+    let hers = peer(ada, 0, &[]).await;
+    let mut his = peer(bob, 2, &[&hers]).await;
+    while !matches!(his.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
+    drop(hers);
+    let next = async |peer: &mut Peer| timeout(Duration::from_secs(60), peer.next_event()).await.unwrap();
+
+    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    assert!(matches!(next(&mut his).await.unwrap(), PeerEvent::Loading(_)));
+    assert!(is_let_in(SwarmKey::of(carol), &his).await);
+    assert!(his.monitor().report().await.unwrap().advert.state.is_loading());
+    assert!(is_let_in(SwarmKey::of(dave), &his).await);
+    assert!(matches!(next(&mut his).await.unwrap(), PeerEvent::Serving(_)));
+}
+
+#[tokio::test]
 async fn a_peer_that_has_heard_from_nobody_asks_before_it_serves_but_needs_no_answer() {
     let ada = founder();
     let [bob, carol, dave, eve] = ["bob", "carol", "dave", "eve"].map(|who| invite(ada, who));
