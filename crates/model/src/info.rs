@@ -58,6 +58,18 @@ impl ModelInfo {
         self.manifest.map_or(self.id, |hash| xxh3_64_with_seed(&hash, REVISION))
     }
 
+    /// Whether `other` has the same weights, and yet is of a release that computes other bits with them.
+    pub fn is_of_other_release_than(&self, other: &ModelInfo) -> bool {
+        let is_same = self.manifest == other.manifest && (self.manifest.is_some() || self.name == other.name);
+        is_same && self.id != other.id
+    }
+
+    /// Of the arithmetic that a checkpoint's id stands for. A later release has the same or a higher one.
+    pub fn revision(&self) -> Option<u8> {
+        let hash = self.manifest?;
+        (0..=u8::MAX).find(|&revision| xxh3_64_with_seed(&hash, revision.into()) == self.id)
+    }
+
     /// The shape of the rows at a boundary.
     #[inline]
     pub fn row(&self, boundary: u16) -> RowShape {

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use relay_model::{ModelError, Part};
+use relay_model::{ModelError, ModelInfo, Part};
 use relay_protocol::Span;
 
 use crate::MemberName;
@@ -35,6 +35,12 @@ pub enum NetError {
         tell_apart(.ours, .theirs)
     )]
     OtherModel { ours: String, theirs: String },
+    #[error(
+        "the swarm runs `{model}` on {} release, which computes other bits with the same weights; {}",
+        match .ours_is { Some(Ordering::Less) => "a later", Some(Ordering::Greater) => "an earlier", _ => "another" },
+        who_upgrades_together(*.ours_is)
+    )]
+    OtherArithmetic { model: String, ours_is: Option<Ordering> },
     #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
     NoWeights(Part),
     #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept))]
@@ -85,6 +91,15 @@ fn who_upgrades(ours_is: Option<Ordering>) -> &'static str {
     }
 }
 
+fn who_upgrades_together(ours_is: Option<Ordering>) -> &'static str {
+    match ours_is {
+        Some(Ordering::Less) => "upgrade this build",
+        _ => {
+            "such a swarm upgrades all at once, so stop all its peers and start them upgraded, or run their release here"
+        }
+    }
+}
+
 fn why_kept(kept: Option<Part>) -> String {
     kept.map(|part| {
         format!(", and {part} stays on it, since it is in use or no other node has shown that it has a copy")
@@ -93,6 +108,20 @@ fn why_kept(kept: Option<Part>) -> String {
 }
 
 impl NetError {
+    /// Why a node that runs `ours` cannot be in a swarm that runs `theirs`.
+    pub fn mismatch(ours: &ModelInfo, theirs: &ModelInfo) -> NetError {
+        if !ours.is_of_other_release_than(theirs) {
+            return NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name.clone() };
+        }
+        let ours_is = ours.revision().zip(theirs.revision()).map(|(ours, theirs)| ours.cmp(&theirs));
+        NetError::OtherArithmetic { model: ours.name.clone(), ours_is }
+    }
+
+    /// Whether a node has answered that only its release keeps out of this one's swarm.
+    pub fn is_other_release(&self) -> bool {
+        matches!(self, NetError::OtherArithmetic { .. } | NetError::OtherVersion { .. })
+    }
+
     /// Whether no node answered at all, so that trying later or elsewhere may help.
     pub fn is_silence(&self) -> bool {
         matches!(self, NetError::Unreachable(_) | NetError::UnknownHost(_))

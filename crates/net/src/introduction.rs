@@ -75,9 +75,7 @@ async fn introduce(
     let mut call = Call::dial(dial, PROTOCOL, key, None).await.map_err(|_| unreachable(&[socket]))?;
     let address = JoinAddress::new(call.node, socket);
     match (timeout(DIAL_TIMEOUT, ask_model(call.stream())).await, ours) {
-        (Ok(Ok(theirs)), Some(ours)) if theirs.id != ours.id => {
-            Err(NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name })
-        }
+        (Ok(Ok(theirs)), Some(ours)) if theirs.id != ours.id => Err(NetError::mismatch(ours, &theirs)),
         (Ok(Ok(theirs)), _) => Ok((address, theirs)),
         (Ok(Err(_)), _) => Err(explain_refusal(&address, key).await),
         (Err(_), _) => Err(unreachable(&[socket])),

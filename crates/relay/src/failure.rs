@@ -39,6 +39,7 @@ impl Code {
                 NetError::Removed(_)
                 | NetError::BadName
                 | NetError::OtherModel { .. }
+                | NetError::OtherArithmetic { .. }
                 | NetError::BadKey { .. }
                 | NetError::NewKey { .. } => Code::BadInput,
                 NetError::Unreachable(_) | NetError::UnknownHost(_) => Code::Unreachable,

@@ -198,7 +198,7 @@ impl Swarm {
             None => memory.open_model(&weights)?.filter(|model| self.check_invitation(model.info()).is_ok()),
         };
         match model {
-            Some(model) => self.timed(self.rejoin(model, &named, memory, fallback, output)).await,
+            Some(model) => self.timed(self.rejoin(model, &named, memory, fallback, output)).await?,
             None if named.is_empty() => Some((self.options(default_model(memory)?, Vec::new()), false)),
             None => None,
         }
@@ -226,10 +226,10 @@ impl Swarm {
         memory: &Memory,
         fallback: Fallback,
         output: Output,
-    ) -> Option<(NodeOptions, bool)> {
+    ) -> Result<Option<(NodeOptions, bool)>, NetError> {
         // One who was shut out of a private swarm may since have opened a public one.
         if self.key.is_none() && memory.is_private() && !named.is_empty() {
-            return None;
+            return Ok(None);
         }
         let (info, mut peers) = (model.info(), memory.peers_running(model.info()));
         if fallback == Fallback::AnyPeer {
@@ -237,9 +237,19 @@ impl Swarm {
         }
         let spares = Vec::from_iter(peers.iter().take(MOST_CALLED).filter_map(JoinAddress::on_spare_port));
         let mut candidates: Vec<_> = peers.iter().chain(&spares).map(JoinTarget::from).collect();
-        let mut is_waiting = false;
+        let (mut is_waiting, mut has_warned) = (false, false);
         let (first, is_alone) = loop {
-            let answering = answering(&candidates, self.key, info).await;
+            let answering = match answering(&candidates, self.key, info).await {
+                Ok(answering) => answering,
+                // A founder is the first to upgrade, and a stranger must not end a peer that could wait for its swarm.
+                Err(error) if named.is_empty() || self.key.is_none() && memory.binds_to(info) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        output.warn(format_args!("a peer that it remembers is left out: {error}"));
+                    }
+                    Vec::new()
+                }
+                Err(error) => return Err(error),
+            };
             if let Some(found) = answering.first() {
                 output.note(format_args!("rejoining through a peer that it remembers, {found}"));
                 break (answering, false);
@@ -248,7 +258,7 @@ impl Swarm {
                 break (Vec::new(), false);
             }
             if !memory.binds_to(info) {
-                return None;
+                return Ok(None);
             }
             if !std::mem::replace(&mut is_waiting, true) {
                 let name = &info.name;
@@ -270,10 +280,10 @@ impl Swarm {
         };
         let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
         let options = self.options(model, joined(first, known));
-        Some((
+        Ok(Some((
             NodeOptions { remembered, has_founded: named.is_empty(), targets: named.to_vec(), ..options },
             is_alone,
-        ))
+        )))
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
@@ -341,10 +351,7 @@ impl Swarm {
             None => open_built_in(&theirs.name)?,
         };
         let ours = model.info();
-        ensure!(
-            ours.id == theirs.id,
-            NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name.clone() }
-        );
+        ensure!(ours.id == theirs.id, NetError::mismatch(ours, theirs));
         Ok(model)
     }
 }
@@ -400,13 +407,24 @@ fn open_built_in(name: &str) -> anyhow::Result<Model> {
 }
 
 /// The first few of `candidates` to answer with `model`. With only the quickest, one stranger could hide the swarm.
-async fn answering(candidates: &[JoinTarget], key: Option<SwarmKey>, model: &ModelInfo) -> Vec<JoinAddress> {
+/// It is an error if the only ones that answer are of another release.
+async fn answering(
+    candidates: &[JoinTarget],
+    key: Option<SwarmKey>,
+    model: &ModelInfo,
+) -> Result<Vec<JoinAddress>, NetError> {
     let calls = candidates.chunks(1).map(|candidate| find_swarm(candidate, key, Some(model)));
-    let mut answers =
-        FuturesUnordered::from_iter(calls).filter_map(|answer| ready(answer.ok().map(|it| it.0)));
-    let Some(first) = answers.next().await else { return Vec::new() };
+    let (mut answers, mut refusal) = (FuturesUnordered::from_iter(calls), None);
+    let first = loop {
+        match answers.next().await {
+            Some(Ok((first, _))) => break first,
+            Some(Err(error)) => refusal = refusal.or(error.is_other_release().then_some(error)),
+            None => return refusal.map_or(Ok(Vec::new()), Err),
+        }
+    };
+    let answers = answers.filter_map(|answer| ready(answer.ok().map(|it| it.0)));
     let others = answers.take(MOST_REJOINED - 1).take_until(tokio::time::sleep(WAIT_FOR_OTHERS));
-    joined(vec![first], others.collect().await)
+    Ok(joined(vec![first], others.collect().await))
 }
 
 /// A second way into the swarm. The node that has just answered may go before a client has heard of any other.

@@ -14,6 +14,7 @@ mod later;
 mod liars;
 mod members;
 mod not_finite;
+mod other_releases;
 mod prefill;
 mod private;
 mod replaced_keys;
