@@ -1,7 +1,8 @@
 //! Results go to stdout, as text or as JSON events. Progress goes to stderr.
 
 use std::fmt::{self, Display};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
@@ -17,7 +18,8 @@ use serde::Serialize;
 use crate::stderr;
 use crate::swarm::Invitation;
 
-static OUTLIVES_TERMINAL: AtomicBool = AtomicBool::new(false);
+static IS_NODE: AtomicBool = AtomicBool::new(false);
+static HAS_DROPPED: AtomicBool = AtomicBool::new(false);
 
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
@@ -252,14 +254,46 @@ pub fn json_line(value: &impl Serialize) -> io::Result<()> {
 }
 
 fn write_at_once(text: impl Display) -> io::Result<()> {
-    let mut stdout = io::stdout().lock();
-    let written = write!(stdout, "{text}").and_then(|()| stdout.flush());
-    if OUTLIVES_TERMINAL.load(Relaxed) { Ok(()) } else { written }
+    if !IS_NODE.load(Relaxed) {
+        let mut stdout = io::stdout().lock();
+        return write!(stdout, "{text}").and_then(|()| stdout.flush());
+    }
+    match write_whole(text.to_string().as_bytes()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            if !HAS_DROPPED.swap(true, Relaxed) {
+                stderr::line(format_args!("warning: what cannot be written to stdout is dropped: {error}"));
+            }
+            Ok(())
+        }
+        written => written,
+    }
 }
 
-/// For a node. Whether a closed terminal stops it is for the signal to say, and its handover must not end at a line that nobody sees.
-pub fn outlive_terminal() {
-    OUTLIVES_TERMINAL.store(io::stdout().is_terminal(), Relaxed);
+/// What is left of a text that was cut short goes before the next, so that a log has only whole lines once its disk has room again.
+fn write_whole(text: &[u8]) -> io::Result<()> {
+    static UNWRITTEN: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+    let (mut unwritten, mut stdout) =
+        (UNWRITTEN.lock().expect("no holder of the lock panics"), io::stdout().lock());
+    let mut drain = |bytes: &mut Vec<u8>| {
+        while !bytes.is_empty() {
+            match stdout.write(bytes) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => drop(bytes.drain(..written)),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        stdout.flush()
+    };
+    drain(&mut unwritten)?;
+    unwritten.extend(text);
+    drain(&mut unwritten)
+}
+
+/// For a node, whose work must not end at a line that a full disk or a closed terminal does not take. Whether that terminal stops it
+/// is for the signal to say. Only a pipe whose reader has gone is still an error.
+pub fn outlive_stdout() {
+    IS_NODE.store(true, Relaxed);
 }
 
 /// Such as "1 token" or "1,024 tokens".
