@@ -18,6 +18,24 @@ and some peers' addresses go along in a variable.
 `relay pause` writes a file, which peers look for each second. A socket or a signal would have needed a list of running peers, and would not outlast a reboot.
 It then waits for a lock that serving peers share and that `exec` drops, so when it returns the memory is free.
 
+### A pause is no new start
+
+At first only those went along, and the command was parsed and resolved again. Nine finds came of that: a deleted model file, a key from a pipe, a name server that was down, `--nearby` with nobody there,
+a branch with a new commit, a terminal that had hung up, and the gaps before the signals and the lock were taken.
+
+| option | |
+| --- | --- |
+| pause inside the process, and keep the resolved values in memory | it loses the one reason for `exec`, that all memory is known to be free |
+| pass all parsed flags on, and parse nothing | every flag's type would need a second form, though only five mean something that changes |
+| rewrite the arguments with what they came to | secrets would show in the process list, and a model's commit is no argument |
+| **the same command, and a note of what each word that depends on the world came to** | `crates/relay/src/comeback.rs`. `tests/test_pauses.py` has a table that must name every flag |
+
+Not all is frozen. A key's file that is still there is read again, since its owner may have replaced the key to shut somebody out. A name for `--announce` is looked up again, and the last address is only the fallback.
+A volunteer without `--model` follows the node that it joined by to another model, as at any start.
+
+One function, `Rest::around`, owns the wait, the lock and the retries. A start blocks its thread while it hashes a model, so racing it against the pause as a future would not have worked. A second thread calls `exec` under it,
+which is a crash to a start, and a start survives those. The stop signals are blocked across `exec`, since process 1 would lose one that came before the new handlers.
+
 Windows has no `exec`, and starts a second process instead. That has not been run.
 
 ## Which weights may go

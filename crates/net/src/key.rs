@@ -86,7 +86,8 @@ impl SwarmKey {
         self.0.to_key_file().into_bytes()
     }
 
-    fn to_file(self) -> String {
+    /// What [`save`](Self::save) writes.
+    pub fn to_file(self) -> String {
         let text = match self.1.and_then(Members::founder_secret) {
             Some(secret) => PreSharedKey::new(secret).to_key_file().replacen(HEADINGS.0, HEADINGS.1, 1),
             None => self.0.to_key_file(),
@@ -94,7 +95,8 @@ impl SwarmKey {
         format!("{text}{CHECK}{}\n", self.0.fingerprint())
     }
 
-    fn parse(text: &str) -> Option<SwarmKey> {
+    /// The inverse of [`to_file`](Self::to_file).
+    pub fn parse(text: &str) -> Option<SwarmKey> {
         let lines =
             text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
         let text = Vec::from_iter(lines).join("\n");

@@ -21,6 +21,16 @@ pub struct BadInput(pub String);
 #[error("{0}")]
 pub struct NoHolder(pub String);
 
+/// The user has deleted or replaced the key that a command has.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ReplacedKey(pub String);
+
+/// A search has found no swarm.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Silence(pub String);
+
 impl Code {
     fn of(cause: &(dyn Error + 'static)) -> Option<Code> {
         if let Some(error) = cause.downcast_ref() {
@@ -60,7 +70,11 @@ impl Code {
         if cause.is::<NoHolder>() {
             return Some(Code::NoHolder);
         }
-        (cause.is::<BadInput>() || cause.is::<InputError>()).then_some(Code::BadInput)
+        if cause.is::<Silence>() {
+            return Some(Code::Unreachable);
+        }
+        (cause.is::<BadInput>() || cause.is::<ReplacedKey>() || cause.is::<InputError>())
+            .then_some(Code::BadInput)
     }
 
     fn exit_code(self) -> u8 {
@@ -76,6 +90,14 @@ impl Code {
 /// Whether it is only that nobody has answered.
 pub fn is_unreachable(error: &anyhow::Error) -> bool {
     matches!(error.chain().find_map(Code::of), Some(Code::Unreachable))
+}
+
+/// Whether it says that the process is not wanted: it is shut out, or the reader of its output has gone.
+pub fn is_final(error: &anyhow::Error) -> bool {
+    error
+        .chain()
+        .any(|cause| cause.is::<ReplacedKey>() || matches!(cause.downcast_ref(), Some(NetError::Removed(_))))
+        || error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
 }
 
 /// Tells the user what went wrong, and gives the exit code.

@@ -9,6 +9,7 @@ use relay_model::Sampling;
 use relay_net::{About, SwarmKey};
 use relay_protocol::Request;
 
+use crate::comeback::comeback;
 use crate::draft_flag::DraftFlag;
 use crate::swarm::keys::{self, Source};
 use crate::verify_flags::VerifyFlags;
@@ -27,7 +28,10 @@ impl Private {
     /// `data` is the command's `--data`.
     pub fn key(&self, data: Option<&Path>) -> anyhow::Result<Option<SwarmKey>> {
         let Some(file) = &self.swarm_key else { return Ok(None) };
-        let key = SwarmKey::load(file)?;
+        // A pipe is read once. A file that is there is read again, since its key may have been replaced.
+        let earlier = comeback().key.as_deref().filter(|_| !file.is_file()).and_then(SwarmKey::parse);
+        let key = earlier.map_or_else(|| SwarmKey::load(file), Ok)?;
+        comeback().key = Some(key.to_file());
         keys::admit(key, Source::File(file), data)?;
         Ok(Some(key))
     }

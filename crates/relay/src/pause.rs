@@ -1,7 +1,7 @@
 //! `relay pause` and `relay resume`, and the files through which they reach peers.
 //!
 //! A peer is paused while its user's state folder or its `--data` has a certain file, so a pause needs no port and outlasts a reboot.
-//! A peer that serves shares a lock in both, for which `relay pause` waits.
+//! A peer that starts or serves shares a lock in both, for which `relay pause` waits.
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -17,6 +17,8 @@ use crate::output::Output;
 
 const PAUSED: &str = "relay-paused";
 const SERVING: &str = "relay-serving";
+/// Locked by the peers of `relay up`, which do not pause: their user has started them for the moment, and is waiting for them.
+const GOING_ON: &str = "relay-up";
 
 /// A peer hands its sessions over within 10 s, unless it is stopped or stuck.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,7 +34,7 @@ pub struct Args {
 impl Args {
     fn switch(self) -> anyhow::Result<Switch> {
         let Some(dir) = self.data else { return Ok(Switch::of_user()?) };
-        let is_known = Identity::is_kept_in(&dir);
+        let is_known = Identity::is_kept_in(&dir) || dir.join(SERVING).exists();
         ensure!(is_known, BadInput(format!("{} is no peer's --data, or cannot be read", dir.display())));
         Ok(Switch(dir))
     }
@@ -40,19 +42,9 @@ impl Args {
 
 pub fn pause(args: Args, output: Output) -> anyhow::Result<()> {
     let switch = args.switch()?;
-    let lock = switch.open_lock().ok();
-    let is_serving = || {
-        lock.as_ref().is_some_and(|it| {
-            matches!(
-                it.try_lock().and_then(|()| it.unlock().map_err(TryLockError::Error)),
-                Err(TryLockError::WouldBlock)
-            )
-        })
-    };
+    let is_serving = || switch.is_held(SERVING);
     let was_serving = is_serving();
-    let paused =
-        relay_disk::replace(&switch.0.join(PAUSED), b"`relay resume` deletes this.\n", Readers::Usual);
-    paused.with_context(|| format!("cannot write to {}", switch.0.display()))?;
+    switch.pause().with_context(|| format!("cannot write to {}", switch.0.display()))?;
     let began = Instant::now();
     while is_serving() {
         ensure!(
@@ -61,6 +53,11 @@ pub fn pause(args: Args, output: Output) -> anyhow::Result<()> {
         );
         thread::sleep(LOOK_EVERY);
     }
+    ensure!(
+        !switch.is_held(GOING_ON),
+        "the peers of `relay up` go on until you stop that with Ctrl-C; no other will serve until `{}`",
+        switch.resuming_command()
+    );
     let done =
         if was_serving { "sessions are handed over, and the memory is free" } else { "no peer was serving" };
     output.note(format_args!("{done}; none will serve until `{}`", switch.resuming_command()));
@@ -83,6 +80,7 @@ pub fn resume(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// A folder in which peers can be paused.
+#[derive(Clone)]
 pub struct Switch(PathBuf);
 
 impl Switch {
@@ -100,22 +98,49 @@ impl Switch {
     }
 
     pub fn resuming_command(&self) -> String {
-        match Switch::of_user() {
-            Ok(user) if user.0 == self.0 => "relay resume".into(),
-            _ => format!("relay resume --data {}", self.0.display()),
+        if self.is_user_s() {
+            "relay resume".into()
+        } else {
+            format!("relay resume --data {}", self.0.display())
         }
     }
 
     /// While this is open, `relay pause` waits.
     pub fn hold(&self) -> io::Result<File> {
-        let lock = self.open_lock()?;
-        lock.try_lock_shared()?;
+        self.share_lock(SERVING)
+    }
+
+    /// While this is open, `relay pause` says that some of the user's peers go on.
+    pub fn hold_for_up() -> io::Result<File> {
+        Switch::of_user()?.share_lock(GOING_ON)
+    }
+
+    /// The file is empty, since a volunteer's disk is meant to fill.
+    fn pause(&self) -> io::Result<()> {
+        self.create_folder()?;
+        relay_disk::replace(&self.0.join(PAUSED), b"", Readers::Usual)
+    }
+
+    fn is_held(&self, name: &str) -> bool {
+        let file = self.0.join(name);
+        file.exists()
+            && relay_disk::open_lock(&file)
+                .is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// It waits for no longer than `relay pause` takes to look at the lock.
+    fn share_lock(&self, name: &str) -> io::Result<File> {
+        self.create_folder()?;
+        let lock = relay_disk::open_lock(&self.0.join(name))?;
+        lock.lock_shared()?;
         Ok(lock)
     }
 
-    /// It may be another user's, who runs the peer or has paused it.
-    fn open_lock(&self) -> io::Result<File> {
-        relay_disk::create_folder(&self.0, Readers::Owner)?;
-        relay_disk::open_lock(&self.0.join(SERVING))
+    fn create_folder(&self) -> io::Result<()> {
+        relay_disk::create_folder(&self.0, if self.is_user_s() { Readers::Owner } else { Readers::Usual })
+    }
+
+    fn is_user_s(&self) -> bool {
+        Switch::of_user().is_ok_and(|user| user.0 == self.0)
     }
 }

@@ -2,6 +2,9 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{env, io, thread};
 
@@ -12,6 +15,10 @@ pub use self::windows::*;
 
 /// After a second signal, a command has this long to close its router's port and say why it ends.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// Whether the process has nothing to hand over, so that a stop signal may end it at once.
+static IS_IDLE: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static WAS_ASKED_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Ends the process at once, without its libraries' exit handlers. A GPU's driver takes itself apart in those, and crashes any
 /// thread that is still computing or freeing memory. Nothing is flushed.
@@ -35,7 +42,9 @@ impl StopSignals {
             thread::sleep(LAST_WORDS);
             exit(1)
         });
-        StopSignals::listen()
+        let signals = StopSignals::listen()?;
+        IS_IDLE.store(false, SeqCst);
+        Ok(signals)
     }
 }
 
@@ -45,20 +54,34 @@ pub fn own_program() -> io::Result<PathBuf> {
     if cfg!(target_os = "linux") && lasting.exists() { Ok(lasting) } else { env::current_exe() }
 }
 
-/// Replaces this process by the same command, with one more variable. Windows can only start another, so this one must then exit.
-pub fn start_again((name, value): (&str, OsString)) -> io::Result<()> {
+/// Replaces this process by the same command, with one more variable. Windows can only start another, and this one then exits.
+/// A stop signal ends the process in its place, whether it has come already or comes meanwhile.
+pub fn start_again((name, value): (&str, OsString)) -> io::Error {
+    IS_IDLE.store(true, SeqCst);
+    if WAS_ASKED_TO_STOP.load(SeqCst) {
+        exit(0);
+    }
     // Under its own name it is still found in the process list.
-    let program = env::current_exe().ok().filter(|path| path.exists()).map_or_else(own_program, Ok)?;
+    let program = env::current_exe().ok().filter(|path| path.exists()).map_or_else(own_program, Ok);
+    let program = match program {
+        Ok(program) => program,
+        Err(error) => return error,
+    };
     let (mut command, mut arguments) = (std::process::Command::new(program), env::args_os());
     let _called = arguments.next().unwrap_or_default();
     command.args(arguments).env(name, value);
     #[cfg(unix)]
     {
         use std::os::unix::process::CommandExt;
-        Err(command.arg0(_called).exec())
+        // They wait until the next program has handlers.
+        mask_stop_signals(libc::SIG_BLOCK);
+        command.arg0(_called).exec()
     }
     #[cfg(windows)]
-    command.spawn().map(drop)
+    match command.spawn() {
+        Ok(_) => exit(0),
+        Err(error) => error,
+    }
 }
 
 #[cfg(unix)]
@@ -69,6 +92,9 @@ mod unix {
     use tokio::process::Command;
     use tokio::signal::unix::{Signal, SignalKind, signal};
 
+    use super::{IS_IDLE, SeqCst, WAS_ASKED_TO_STOP};
+
+    const STOP_SIGNALS: [libc::c_int; 3] = [libc::SIGINT, libc::SIGTERM, libc::SIGHUP];
     /// What `nice` gives by default: about a tenth of a core that another program wants too.
     const NICENESS: i32 = 10;
 
@@ -98,6 +124,34 @@ mod unix {
                 Some(()) = async { self.hangup.as_mut()?.recv().await } => {}
             }
             self.hangup = None;
+        }
+    }
+
+    /// Until [`StopSignals::catch`], a stop signal ends the process with 0. Without a handler, process 1 of a container would get none.
+    pub fn exit_when_asked() -> io::Result<()> {
+        IS_IDLE.store(true, SeqCst);
+        let caught = STOP_SIGNALS
+            .into_iter()
+            .filter(|&it| it != libc::SIGHUP || !ignores_hangups())
+            .try_for_each(|signal| {
+                signal_hook::flag::register(signal, WAS_ASKED_TO_STOP.clone())?;
+                signal_hook::flag::register_conditional_shutdown(signal, 0, IS_IDLE.clone()).map(drop)
+            });
+        mask_stop_signals(libc::SIG_UNBLOCK);
+        caught
+    }
+
+    /// For this thread, and for the threads and the program that it starts.
+    #[allow(unsafe_code, reason = "the standard library cannot block a signal")]
+    pub(super) fn mask_stop_signals(how: libc::c_int) {
+        // SAFETY: the set is initialised before it is used, and no old mask is asked for.
+        unsafe {
+            let mut set: libc::sigset_t = std::mem::zeroed();
+            libc::sigemptyset(&raw mut set);
+            for signal in STOP_SIGNALS {
+                libc::sigaddset(&raw mut set, signal);
+            }
+            libc::pthread_sigmask(how, &raw const set, std::ptr::null_mut());
         }
     }
 
@@ -160,6 +214,11 @@ mod windows {
         // SAFETY: the current process's handle is always valid, and no memory is passed.
         let is_set = unsafe { SetPriorityClass(GetCurrentProcess(), BELOW_NORMAL_PRIORITY_CLASS) } != 0;
         if is_set { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
+    /// Windows ends a process that has no handler.
+    pub fn exit_when_asked() -> io::Result<()> {
+        Ok(())
     }
 
     /// Windows has no such limit on sockets.

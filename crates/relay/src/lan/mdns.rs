@@ -13,7 +13,8 @@ use relay_net::{JoinAddress, JoinTarget, NodeOptions, peer_name};
 
 use super::dns::{self, Instance};
 use super::multicast::Multicast;
-use crate::failure::BadInput;
+use crate::comeback::{Nearby, comeback};
+use crate::failure::{BadInput, Silence};
 use crate::output::{Event, Output, count};
 
 /// Long enough for the question to be asked three times, since multicast on Wi-Fi is often lost.
@@ -34,6 +35,7 @@ pub struct Beacon {
 /// The nodes that claim to run one model. Private swarms name none, and so all count as one.
 #[derive(Default)]
 struct Sighting {
+    swarm: Option<String>,
     model: Option<String>,
     nodes: Vec<JoinTarget>,
 }
@@ -70,7 +72,7 @@ impl Beacon {
 /// `relay nearby`.
 pub async fn list(output: Output) -> anyhow::Result<()> {
     let sightings = search().await?;
-    for Sighting { model, nodes } in &sightings {
+    for Sighting { model, nodes, .. } in &sightings {
         let how = match model {
             Some(_) => format!("relay serve --join {}", nodes[0]),
             None => "ask a member for an invitation".into(),
@@ -89,16 +91,27 @@ pub async fn list(output: Output) -> anyhow::Result<()> {
 }
 
 /// The nodes of the one public swarm on this network, or with a key those of all private ones.
+/// After a pause they are those that were found at first, and any others of that same swarm.
 pub async fn find(has_key: bool, output: Output) -> anyhow::Result<Vec<JoinTarget>> {
+    let earlier = comeback().nearby.clone();
+    if let Some(Nearby { swarm, nodes }) = earlier {
+        let mut nodes = Vec::<JoinTarget>::from_iter(nodes.iter().filter_map(|node| node.parse().ok()));
+        let same = search().await.into_iter().flatten().filter(|it| it.swarm == swarm);
+        nodes.extend(Vec::from_iter(same.flat_map(|it| it.nodes).filter(|node| !nodes.contains(node))));
+        return Ok(nodes);
+    }
     let mut sightings = search().await?;
     sightings.retain(|it| it.model.is_none() == has_key);
     if sightings.len() > 1 {
         bail!(BadInput("several swarms are on this network; `relay nearby` shows how to join each".into()));
     }
     let kind = if has_key { "private" } else { "public" };
-    let Sighting { nodes, .. } = sightings.pop().with_context(|| {
-        format!("no {kind} swarm answers on this network; its nodes need --listen 0.0.0.0:4001, or give an invitation")
+    let Sighting { swarm, nodes, .. } = sightings.pop().ok_or_else(|| {
+        Silence(format!(
+            "no {kind} swarm answers on this network; its nodes need --listen 0.0.0.0:4001, or give an invitation"
+        ))
     })?;
+    comeback().nearby = Some(Nearby { swarm, nodes: nodes.iter().map(ToString::to_string).collect() });
     output.note(format_args!("found {} on this network", count(nodes.len(), "node")));
     Ok(nodes)
 }
@@ -121,6 +134,7 @@ fn ask_and_listen(mut multicast: Multicast) -> Vec<Sighting> {
             let Some(node) = target_of(&instance).filter(|_| nodes < MOST_NODES) else { continue };
             let text = |key| instance.property(key).map(printable);
             let sighting = sightings.entry(text("swarm")).or_default();
+            sighting.swarm = text("swarm");
             sighting.model = text("swarm").map(|id| text("model").unwrap_or(id));
             if sighting.nodes.iter().all(|known| known.id() != node.id()) {
                 sighting.nodes.push(node);

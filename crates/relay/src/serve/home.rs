@@ -6,9 +6,10 @@ use relay_model::Model;
 
 use super::data::Data;
 use super::seat;
+use crate::comeback::comeback;
 use crate::output::Output;
 use crate::swarm::keys::{self, Source};
-use crate::swarm::{Label, Memory, Swarm, default_model, founder};
+use crate::swarm::{Label, Memory, PIN_FILE, Swarm, default_model, founder};
 
 pub struct Home {
     /// `--data`, or what takes its place: a founder's folder, or a member's [`seat`].
@@ -31,13 +32,16 @@ impl Home {
         output: Output,
     ) -> anyhow::Result<Home> {
         swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
-        let mut home = match dir {
+        let founds = invites && !swarm.is_named();
+        let last =
+            comeback().folder.clone().map(PathBuf::from).filter(|it| founds && it.join(PIN_FILE).exists());
+        let mut home = match dir.or(last.as_deref()) {
             Some(dir) => {
                 let home = Home::in_folder(dir, swarm)?;
-                Home { model: swarm.open_named_model(&home.memory, output)?, ..home }
+                Home { model: swarm.open_peer_s_model(&home.memory, output)?, ..home }
             }
             // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
-            None if invites && !swarm.is_named() => {
+            None if founds => {
                 let model = swarm.open_named_model(&founder::memory_by_source(swarm), output)?;
                 let model = model.map_or_else(|| default_model(&Memory::default()), Ok)?;
                 let home = Home::in_folder(&founder::folder(swarm, model.info())?, swarm)?;
@@ -45,7 +49,7 @@ impl Home {
             }
             None => {
                 let (model, mut memory) =
-                    (swarm.open_named_model(&Memory::default(), output)?, swarm.cached_memory());
+                    (swarm.open_peer_s_model(&Memory::default(), output)?, swarm.cached_memory());
                 Home { model, ..Home::new(seat::take(swarm, &mut memory), memory) }
             }
         };

@@ -1,29 +1,30 @@
 //! When a peer does not serve: after `relay pause`, and outside its `--hours`.
 //!
 //! It leaves as at Ctrl-C, and then starts again in place and waits. Only that gives back all of its memory, and of its GPU's.
+//! What the first start made of the command goes along, as a [`Comeback`](crate::comeback::Comeback).
 
-use std::ffi::OsString;
-use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
-use std::time::Duration;
-use std::{env, io};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use relay_net::{Identity, JoinAddress, PeerOptions};
-use serde::{Deserialize, Serialize};
 
 use super::REVIEW_EVERY;
 use super::hours::Hours;
+use crate::comeback::{self, comeback};
+use crate::failure::{self, is_final, is_unreachable};
 use crate::output::{Event, Output};
 use crate::pause::Switch;
+use crate::system;
 
-/// It has a secret, which only a process's owner can read there.
-const VARIABLE: &str = "RELAY_COMEBACK";
-/// How soon a peer that finds nobody after a rest tries again.
-pub const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How soon a peer that cannot start after a rest tries again, and how late if its try took long.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+const LONGEST_DELAY: Duration = Duration::from_secs(600);
 
 /// The default never rests.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rest {
     switches: Vec<Switch>,
     hours: Vec<Hours>,
@@ -44,66 +45,104 @@ impl Rest {
         is_off.then(|| format!("paused, since it serves only {}", hours()))
     }
 
-    pub async fn wait(&self, output: Output) -> io::Result<()> {
-        let mut told = String::new();
-        while let Some(reason) = self.reason() {
-            if reason != told {
-                output.event(&Event::Paused)?;
-                output.note(&reason);
-                told = reason;
+    /// Runs `serve` once the peer is not to rest. If that ends for a rest, or fails after one, the process starts again.
+    pub async fn around(
+        &self,
+        serve: impl AsyncFnOnce(Start) -> anyhow::Result<End>,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let has_rested = self.wait(output).await? || comeback::is_inherited();
+        let began = Instant::now();
+        match serve(self.watch_start(output)).await {
+            Ok(End::Stopped) => return Ok(()),
+            Ok(End::Rests) => {}
+            // Nobody is there to start it again.
+            Err(error) => {
+                let is_returning = comeback().is_returning;
+                comeback().delay = match is_unreachable(&error) {
+                    true if has_rested => RETRY_AFTER,
+                    // It may have read a whole model in vain.
+                    false if is_returning && !is_final(&error) => {
+                        RETRY_AFTER.max(4 * began.elapsed()).min(LONGEST_DELAY)
+                    }
+                    _ => return Err(error),
+                };
+                output.warn(format_args!("{error:#}; trying again"));
             }
-            tokio::time::sleep(REVIEW_EVERY).await;
         }
-        Ok(())
+        Err(comeback::start_again())
     }
 
-    /// Has `relay pause` wait until this process has ended or started again. A folder that cannot be written goes without.
-    pub fn hold(&self) {
-        std::mem::forget(Vec::<File>::from_iter(
-            self.switches.iter().filter_map(|switch| switch.hold().ok()),
-        ));
+    /// Says whether it had a reason to. From then on `relay pause` waits until this process has ended or started again.
+    async fn wait(&self, output: Output) -> io::Result<bool> {
+        let (due, mut told) = (Instant::now() + std::mem::take(&mut comeback().delay), String::new());
+        loop {
+            match self.reason() {
+                Some(reason) if reason != told => {
+                    output.event(&Event::Paused)?;
+                    output.note(&reason);
+                    told = reason;
+                }
+                None if Instant::now() >= due => {
+                    // A folder that cannot be written goes without.
+                    let locks = Vec::from_iter(self.switches.iter().filter_map(|switch| switch.hold().ok()));
+                    // A pause may have come just before the locks, and found none.
+                    if self.reason().is_none() {
+                        std::mem::forget(locks);
+                        return Ok(!told.is_empty());
+                    }
+                }
+                _ => tokio::time::sleep(REVIEW_EVERY).await,
+            }
+        }
+    }
+
+    /// A start may take hours, and keeps its own thread busy. It has no sessions yet, so another thread simply cuts it short.
+    fn watch_start(&self, output: Output) -> Start {
+        let (rest, (sender, start)) = (self.clone(), mpsc::channel());
+        thread::spawn(move || {
+            while start.recv_timeout(REVIEW_EVERY) == Err(RecvTimeoutError::Timeout) {
+                if rest.reason().is_some() {
+                    system::exit(failure::report(&comeback::start_again(), output));
+                }
+            }
+        });
+        Start { _keeps_it_watched: sender }
     }
 }
 
-/// What a peer that has no folder takes into its next start, so that the address which it printed stays true, and a founder finds
-/// its swarm again.
-#[derive(Serialize, Deserialize)]
-pub struct Comeback {
-    secret: [u8; 32],
-    port: u16,
-    peers: Vec<String>,
+/// Until it is dropped, a rest begins with no handover.
+pub struct Start {
+    _keeps_it_watched: mpsc::Sender<()>,
 }
 
-impl Comeback {
-    pub fn is_inherited() -> bool {
-        env::var_os(VARIABLE).is_some()
-    }
+/// Why a peer has left its swarm.
+pub enum End {
+    Stopped,
+    Rests,
+}
 
-    /// That of the start before, or a new one.
-    pub fn inherit() -> Comeback {
-        let inherited = env::var(VARIABLE).ok().and_then(|json| serde_json::from_str(&json).ok());
-        inherited.unwrap_or_else(|| Comeback { secret: rand::random(), port: 0, peers: Vec::new() })
+/// Gives a peer that has no folder the identity that it had before its rest, and a founder its swarm.
+pub fn restore(options: &mut PeerOptions) {
+    let mut comeback = comeback();
+    let node = &mut options.node;
+    node.identity = Identity::from_secret(*comeback.secret.get_or_insert_with(rand::random));
+    if node.join.is_empty() && !comeback.peers.is_empty() {
+        node.join = comeback.peers.iter().filter_map(|peer| peer.parse().ok()).collect();
+        (node.remembered, node.has_founded) = (node.join.iter().map(|peer| peer.0.id).collect(), true);
     }
+}
 
-    pub fn restore(&self, options: &mut PeerOptions) {
-        let last = SocketAddr::new(options.listen.ip(), self.port);
-        if options.listen.port() == 0 && self.port != 0 && TcpListener::bind(last).is_ok() {
-            options.listen = last;
-        }
-        let node = &mut options.node;
-        node.identity = Identity::from_secret(self.secret);
-        if node.join.is_empty() && !self.peers.is_empty() {
-            node.join = self.peers.iter().filter_map(|peer| peer.parse().ok()).collect();
-            (node.remembered, node.has_founded) = (node.join.iter().map(|peer| peer.0.id).collect(), true);
-        }
-    }
+/// `wanted`, on the `last` port if it leaves the port open and that one is free.
+pub fn as_before(wanted: SocketAddr, last: u16) -> SocketAddr {
+    let before = SocketAddr::new(wanted.ip(), last);
+    if wanted.port() == 0 && last != 0 && TcpListener::bind(before).is_ok() { before } else { wanted }
+}
 
-    pub fn note(&mut self, own: &JoinAddress, peers: &[JoinAddress]) {
-        self.port = own.0.address.0.parse().map_or(0, |socket: SocketAddr| socket.port());
-        self.peers = peers.iter().take(crate::swarm::MOST_CALLED).map(JoinAddress::to_string).collect();
-    }
-
-    pub fn variable(&self) -> (&'static str, OsString) {
-        (VARIABLE, serde_json::to_string(self).expect("it is plain data").into())
-    }
+/// A peer that has listened at `own` is about to rest.
+pub fn note(own: &JoinAddress, peers: &[JoinAddress]) {
+    let mut comeback = comeback();
+    comeback.is_returning = true;
+    comeback.port = own.0.address.0.parse().map_or(0, |socket: SocketAddr| socket.port());
+    comeback.peers = peers.iter().take(crate::swarm::MOST_CALLED).map(JoinAddress::to_string).collect();
 }

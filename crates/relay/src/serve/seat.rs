@@ -11,13 +11,14 @@ use relay_disk::Readers;
 use relay_net::Identity;
 
 use super::data::Data;
+use crate::comeback::comeback;
 use crate::flags::cache_dir;
 use crate::swarm::{Memory, Swarm};
 
 /// For one swarm on one machine. Further peers come back as strangers.
 const MOST_SEATS: usize = 16;
 
-/// The first seat that no running peer has, which `memory` is told of. A home that cannot be written has none.
+/// Its seat before a pause, or else the first that no running peer has, which `memory` is told of. A home that cannot be written has none.
 pub fn take(swarm: &Swarm, memory: &mut Memory) -> Option<Data> {
     let key = swarm.key.filter(|_| swarm.is_invited())?;
     // A new key is a new swarm, and the folder's name must not give the key away.
@@ -26,7 +27,11 @@ pub fn take(swarm: &Swarm, memory: &mut Memory) -> Option<Data> {
     let is_writable =
         |state: &PathBuf| relay_disk::create_folder(&state.join(&seats), Readers::Owner).is_ok();
     let state = relay_disk::state_dir().ok().filter(is_writable);
-    let seat = (1..=MOST_SEATS).find_map(|number| lock(state.as_deref(), &seats.join(number.to_string())))?;
+    let last = comeback().folder.as_ref().and_then(|it| Path::new(it).file_name()?.to_str()?.parse().ok());
+    let seat = last
+        .into_iter()
+        .chain(1..=MOST_SEATS)
+        .find_map(|number| lock(state.as_deref(), &seats.join(number.to_string())))?;
     memory.take_seat(seat.dir(), Identity::is_kept_in(seat.dir()));
     Some(seat)
 }

@@ -11,6 +11,7 @@ use relay_protocol::Strategy;
 
 use super::keys::{self, Source};
 use super::{Invitation, Swarm};
+use crate::comeback;
 use crate::failure::BadInput;
 use crate::flags::Private;
 use crate::lan::mdns;
@@ -37,7 +38,7 @@ pub struct SwarmFlags {
     #[arg(long, env = "RELAY_NEARBY", value_parser = BoolishValueParser::new())]
     nearby: bool,
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
-    #[arg(long, env = "RELAY_MODEL", hide_env_values = true)]
+    #[arg(long, env = "RELAY_MODEL", hide_env_values = true, value_parser = comeback::model_spec)]
     model: Option<ModelSpec>,
     /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay/weights]
     #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
@@ -107,6 +108,7 @@ impl SwarmFlags {
         let (model, weights) = (self.model.clone(), self.weights.clone());
         let mut swarm = Swarm {
             join: Vec::new(),
+            has_named_model: model.is_some(),
             model,
             invited_to: None,
             key: None,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pin::key_hash;
 use super::{PIN_FILE, founder};
-use crate::failure::BadInput;
+use crate::failure::ReplacedKey;
 
 /// How often a running command looks whether its keys have been replaced.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub enum Source<'a> {
 }
 
 /// Refuses a `key` that this user has replaced, and else notes where it is kept. `data` is the command's `--data`.
-pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), BadInput> {
+pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), ReplacedKey> {
     let (hash, data) = (key_hash(key), data.and_then(|data| path::absolute(data).ok()));
     let mut witnesses = Vec::new();
     for folder in founder::folders().chain(data.clone()) {
@@ -88,7 +88,7 @@ pub fn succeed(old: &str, file: &Path, folder: &Path) {
 }
 
 /// Ends once another command has run with the successor of a key that this one uses.
-pub async fn until_replaced() -> BadInput {
+pub async fn until_replaced() -> ReplacedKey {
     let look = || {
         let in_use = IN_USE.lock().expect("no holder of the lock panics").clone();
         let is_over =
@@ -165,10 +165,10 @@ fn place_of(hash: &str) -> io::Result<PathBuf> {
     Ok(folder()?.join(hash))
 }
 
-fn refusal(mut witnesses: Vec<PathBuf>) -> BadInput {
+fn refusal(mut witnesses: Vec<PathBuf>) -> ReplacedKey {
     witnesses.dedup();
     let witnesses = Vec::from_iter(witnesses.iter().map(|file| file.display().to_string())).join(" and ");
-    BadInput(format!(
+    ReplacedKey(format!(
         "you have deleted or replaced the swarm's key that this command has, so with it nobody would be shut out; give the \
          new invitation or key, or none to found the swarm, and look at RELAY_JOIN and RELAY_SWARM_KEY; to go back to the \
          old key, restore its file, or delete {witnesses}"

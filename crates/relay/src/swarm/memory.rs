@@ -18,6 +18,7 @@ use relay_protocol::{Contact, PeerState};
 use super::acquaintances::Acquaintances;
 use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
+use crate::comeback::comeback;
 use crate::failure::BadInput;
 use crate::flags::{cache_dir, sockets};
 use crate::lan::Lan;
@@ -182,11 +183,11 @@ impl Memory {
         spec.is_remote() && self.pin.as_ref().is_some_and(|pin| pin.came_from(spec))
     }
 
-    /// The headers of the files at `spec`. If the pinned model came from there, they are those of its commit.
+    /// The headers of the files at `spec`. If the pinned model came from there, or the one before a pause, they are those of its commit.
     /// And if its manifest is here too, a slow server is left to [`wait_for_web`](Self::wait_for_web).
     pub fn outline(&self, spec: &ModelSpec) -> Result<Outline, ModelError> {
         let pin = self.pin.as_ref().filter(|pin| pin.came_from(spec));
-        let commit = pin.and_then(|pin| pin.commit.clone());
+        let commit = pin.and_then(|pin| pin.commit.clone()).or_else(|| comeback().commit.clone());
         if pin.is_none() || self.open_fetched(Path::new("")).is_none() {
             return read_outline(spec, commit.as_deref());
         }

@@ -21,7 +21,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use relay_model::{Model, ModelInfo, ModelSpec, Outline};
+use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm,
 };
@@ -32,6 +32,7 @@ pub use self::invitation::Invitation;
 use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
 pub use self::pin::{Label, key_hash};
+use crate::comeback::comeback;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
@@ -53,7 +54,9 @@ const WAIT_FOR_SPARE: Duration = Duration::from_secs(1);
 /// Which swarm to be part of.
 pub struct Swarm {
     join: Vec<JoinTarget>,
+    /// `--model`, unless it has ceased to give the model during a pause.
     model: Option<ModelSpec>,
+    has_named_model: bool,
     /// The model that the user's invitation is to.
     invited_to: Option<u64>,
     pub key: Option<SwarmKey>,
@@ -88,7 +91,7 @@ impl Swarm {
     }
 
     pub fn has_named_model(&self) -> bool {
-        self.model.is_some()
+        self.has_named_model
     }
 
     /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
@@ -105,6 +108,37 @@ impl Swarm {
             Some(Err(error)) => memory.open_despite(error, spec, &self.weights_dir()),
         };
         spec.map(open).transpose()
+    }
+
+    /// The same for a peer. After a pause it does without a `--model` that no longer gives its model, if `memory` or the swarm can.
+    pub fn open_peer_s_model(&mut self, memory: &Memory, output: Output) -> anyhow::Result<Option<Model>> {
+        let (opened, last) = (self.open_named_model(memory, output), comeback().model);
+        let Some(last) = last.filter(|_| self.is_named() || memory.label().is_some()) else { return opened };
+        let problem = match opened {
+            Ok(Some(model)) if model.info().id != last => "--model has changed during the pause".into(),
+            Err(error) => format!("{error:#}"),
+            opened => return opened,
+        };
+        output.warn(format_args!("{problem}; meanwhile its weights must come from --data or other peers"));
+        self.model = None;
+        Ok(None)
+    }
+
+    /// Notes the `model` that a peer is to run. After a pause, only a node that the user has named may have chosen another.
+    pub fn keep_model(&self, model: &Model) -> Result<(), BadInput> {
+        let mut comeback = comeback();
+        let may_follow = self.is_named() && !self.has_named_model;
+        if comeback.model.is_some_and(|last| last != model.info().id) && !may_follow {
+            return Err(BadInput(format!(
+                "`{}` is not the model that this peer served before its pause; restore that, or stop the peer and start it anew",
+                model.info().name
+            )));
+        }
+        comeback.model = Some(model.info().id);
+        if let Some(commit) = model.checkpoint().and_then(Checkpoint::commit) {
+            comeback.commit = Some(commit.into());
+        }
+        Ok(())
     }
 
     /// Whether `--model` names the place on the web that `memory`'s model came from.
