@@ -1,0 +1,47 @@
+"""Founders and members who move, crash or are shut out, in network namespaces. All run at once."""
+
+import base64
+import json
+import shutil
+import socket
+
+import pytest
+from harness import MODEL, PATIENCE, until
+from test_comebacks import is_answered, started, stop
+from test_friends import CLAIMED, fails, home_whose_router_forwards
+from world import all_at_once
+
+
+def add(world, machine, names, data):
+    command = world.type(machine, f"members add {names} --data {data}")
+    command.end()
+    return [line["invitation"] for line in command.events("invitation")]
+
+
+def is_forwarded(router):
+    return "dnat" in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+
+
+def a_peer_whose_member_is_removed_closes_its_port(world):
+    ada, data = world.internet.server(), world.folder / "data"
+    ben, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+    world.type(ada, f"serve --members --model {MODEL} --span 0 --data {data}").latest("listening")
+    peer = started(world, ben, f"serve {add(world, ada, 'ben', data)[0]}")
+    until(lambda: is_forwarded(router) and (data / "peers" / peer.latest("listening")["peer"]).exists())
+    world.type(ada, f"members remove ben --data {data}").end()
+    assert "has removed `ben`" in fails(peer, 2) and not is_forwarded(router)
+
+
+STORIES = [
+    a_peer_whose_member_is_removed_closes_its_port,
+]
+
+
+@pytest.fixture(scope="module")
+def running(request, tmp_path_factory):
+    yield from all_at_once(request, tmp_path_factory)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_after_a_fault(running, story):
+    running(story)
