@@ -1,10 +1,12 @@
-"""Somebody is shut out, and a machine has no way to hear of it."""
+"""Somebody is shut out, and a command is in a poor place to hear of it."""
 
 import json
 import subprocess
+import termios
 
 import pytest
-from harness import ENVIRONMENT, Process, Swarm, run, until
+from harness import ENVIRONMENT, PATIENCE, Process, Swarm, run, until
+from test_terminal import Terminal
 
 # No other test listens there, so a port that is freed stays free.
 HERE = "--listen 127.0.0.90:0"
@@ -30,6 +32,31 @@ def succeeds(command):
 
 def is_served(way_in):
     return succeeds(f"generate --ids 1 --max-tokens 1 --join {way_in}")
+
+
+def found(swarm, data):
+    """Gives the invitation."""
+    founder = swarm.keep(Process(f"serve --invite --model seeded:2 --span 0 {HERE} --data {data}"))
+    return founder.until("invitation")["invitation"]
+
+
+def replace_key(swarm, data):
+    swarm.processes[0].kill()
+    (data / "swarm.key").unlink()
+    found(swarm, data)
+
+
+def test_a_chat_that_waits_for_a_question_ends_with_its_key(on, swarm, tmp_path):
+    on("founder")
+    terminal = Terminal("chat", found(swarm, tmp_path / "founded"))
+    try:
+        terminal.until(">>>$")
+        replace_key(swarm, tmp_path / "founded")
+        terminal.until("replaced")
+        assert terminal.child.wait(PATIENCE) == 2
+        assert termios.tcgetattr(terminal.ours)[3] & termios.ICANON
+    finally:
+        terminal.kill()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/members-nobody-who-knows-is-up.md")
@@ -61,16 +88,12 @@ def test_a_member_who_was_removed_while_all_were_off_gets_no_token(on, tmp_path)
 def test_a_replaced_key_is_refused_on_the_founder_s_other_machine(on, tmp_path):
     with Swarm() as swarm:
         on("founder")
-        found = f"serve --invite --model seeded:2 --span 0 {HERE} --data {tmp_path}/founded"
-        founder = swarm.keep(Process(found))
-        old = founder.until("invitation")["invitation"]
+        old = found(swarm, tmp_path / "founded")
         on("eve")
         eve = swarm.keep(Process(f"serve {old} --blocks 0..2 {HERE}"))
-        eve.until("complete")
-        founder.kill()
-        (tmp_path / "founded/swarm.key").unlink()
+        eve.until("serving")
         on("founder")
-        swarm.keep(Process(found))
+        replace_key(swarm, tmp_path / "founded")
 
         on("laptop")
         assert not is_served(f"{old},{eve.address}")

@@ -13,6 +13,7 @@ use crate::output::{Event, Output, count};
 use crate::swarm::{Invited, WAYS_IN};
 use crate::transcript::{Show, Transcript};
 use crate::watch::{self, Watch};
+use crate::{failure, runtime, system};
 
 const HELP: &str = "/clear starts a new conversation, /seed shows the last answer's seed, and /exit or Ctrl-D leaves. Ctrl-C stops an answer.";
 /// For a model whose files recommend nothing.
@@ -59,6 +60,7 @@ async fn converse(
 ) -> anyhow::Result<()> {
     #[cfg(unix)]
     crate::type_ahead::restore_at_signals()?;
+    end_if_shut_out(output);
     let mut keyboard = Keyboard::open(!args.no_history)?;
     let mut conversation = Conversation::new(args.system.as_deref());
     if keyboard.is_terminal {
@@ -101,6 +103,20 @@ async fn converse(
         }
     }
     Ok(())
+}
+
+/// The keyboard blocks the command's thread, so a task must end the chat, before its next question goes to whoever was shut out.
+fn end_if_shut_out(output: Output) {
+    #[cfg(unix)]
+    let restore_terminal = crate::type_ahead::way_back();
+    let shut_out = runtime::until_shut_out();
+    tokio::spawn(async move {
+        let error = shut_out.await;
+        #[cfg(unix)]
+        restore_terminal();
+        output.note("");
+        system::exit(failure::report(&error, output))
+    });
 }
 
 /// Adds `question` and its answer to `conversation`. Of an answer that is interrupted, it adds what was shown.

@@ -37,6 +37,12 @@ impl Drop for TypeAhead {
     }
 }
 
+/// A function that puts the terminal back as it is now.
+pub fn way_back() -> impl FnOnce() {
+    let before = termios::tcgetattr(io::stdin()).ok();
+    move || drop(before.map(TypeAhead))
+}
+
 /// A signal that ends the process drops nothing. From here on it first puts the terminal back as it is now.
 pub fn restore_at_signals() -> io::Result<()> {
     let Ok(before) = termios::tcgetattr(io::stdin()) else { return Ok(()) };
