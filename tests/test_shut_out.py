@@ -59,6 +59,16 @@ def test_a_chat_that_waits_for_a_question_ends_with_its_key(on, swarm, tmp_path)
         terminal.kill()
 
 
+@pytest.mark.parametrize("name", ["link", "founded/../founded"])
+def test_a_gateway_ends_with_its_key_whatever_the_founder_s_folder_is_called(on, swarm, tmp_path, name):
+    on("founder")
+    swarm.join = found(swarm, tmp_path / "founded")
+    gateway = swarm.gateway()
+    (tmp_path / "link").symlink_to("founded")
+    replace_key(swarm, tmp_path / name)
+    assert gateway.child.wait(PATIENCE) == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/members-nobody-who-knows-is-up.md")
 def test_a_member_who_was_removed_while_all_were_off_gets_no_token(on, tmp_path):
     with Swarm() as swarm:

@@ -67,7 +67,9 @@ pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), R
         (_, Some(known)) if is_kept => note(&hash, &known.file),
         (Source::File(file), _) => note(&hash, file),
         // She has lost her disk, and comes back as a member. The folder will then look as if she had deleted the key.
-        (_, Some(known)) if known.file.parent() == data.as_deref() && !known.file.exists() => {
+        (_, Some(known))
+            if data.as_ref().is_some_and(|data| is_in(&known.file, data)) && !known.file.exists() =>
+        {
             let _ = place_of(&hash).and_then(|place| relay_disk::remove(&place));
         }
         _ => {}
@@ -78,10 +80,7 @@ pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), R
 
 /// The swarm that was founded in `folder` with the key whose hash is `old` now has the one in `file`.
 pub fn succeed(old: &str, file: &Path, folder: &Path) {
-    let is_of_another_swarm = |known: Record| {
-        let is_here = path::absolute(folder).is_ok_and(|folder| known.file.parent() == Some(&folder));
-        known.is_in_a_peer_s_folder() && !is_here
-    };
+    let is_of_another_swarm = |known: Record| known.is_in_a_peer_s_folder() && !is_in(&known.file, folder);
     if !Record::read(old).is_some_and(is_of_another_swarm) {
         keep(old, file, true);
     }
@@ -133,13 +132,22 @@ fn note(hash: &str, file: &Path) {
     if Record::read(hash).is_some_and(|known| known.file == file && !known.has_successor) {
         return;
     }
+    let is_here = |it: Record| {
+        it.file.file_name() == file.file_name() && file.parent().is_some_and(|folder| is_in(&it.file, folder))
+    };
     let entries = folder().and_then(fs::read_dir).into_iter().flatten().flatten();
     for other in entries.filter_map(|entry| entry.file_name().into_string().ok()) {
-        if other != hash && Record::read(&other).is_some_and(|it| it.file == file) {
+        if other != hash && Record::read(&other).is_some_and(is_here) {
             keep(&other, &file, true);
         }
     }
     keep(hash, &file, false);
+}
+
+/// A folder may have many names, through links, mounts and `..`.
+fn is_in(file: &Path, folder: &Path) -> bool {
+    file.parent()
+        .is_some_and(|parent| parent == folder || same_file::is_same_file(parent, folder).unwrap_or(false))
 }
 
 /// A user whose state cannot be written can still take part.
