@@ -7,6 +7,7 @@ import socket
 
 import pytest
 from harness import MODEL, PATIENCE, until
+from internet import AT_HOME
 from test_comebacks import is_answered, started, stop
 from test_friends import CLAIMED, fails, home_whose_router_forwards
 from world import all_at_once
@@ -32,7 +33,18 @@ def a_peer_whose_member_is_removed_closes_its_port(world):
     assert "has removed `ben`" in fails(peer, 2) and not is_forwarded(router)
 
 
+def a_member_s_kept_address_opens_no_port(world):
+    key, (ben, router) = world.folder / "key", home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=yes")
+    world.type(ben, f"key {key}").child.wait(PATIENCE)
+    founder = world.type(world.internet.server(), f"serve --swarm-key {key} --model {MODEL} --span 0 --listen 0.0.0.0:4001")
+    for flags in [f"--join {founder.latest('listening')['address']} --listen {AT_HOME}:4001", ""]:
+        peer = started(world, ben, f"serve --swarm-key {key} --invite --data {world.folder}/data {flags}")
+        assert not is_forwarded(router)
+        stop(peer)
+
+
 STORIES = [
+    a_member_s_kept_address_opens_no_port,
     a_peer_whose_member_is_removed_closes_its_port,
 ]
 
