@@ -43,7 +43,19 @@ def a_member_s_kept_address_opens_no_port(world):
         stop(peer)
 
 
+def a_founder_who_comes_back_from_a_crash_with_another_address_takes_the_spare_port(world):
+    ada, router = home_whose_router_forwards(world, "enable_upnp=yes\nenable_natpmp=no")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: is_forwarded(router))
+    stop(founder)
+    ada.ip("address flush dev up0", "address add 192.168.0.77/32 dev up0", "route replace default via 192.168.0.1 dev up0 onlink")
+    founder = started(world, ada, f"serve --invite --model {MODEL}")
+    until(lambda: f"new address, {CLAIMED}:14002" in founder.said())
+    assert is_answered(world, world.internet.server(), f"{ada.public_ip}:14002 --swarm-key {next(world.folder.rglob('swarm.key'))}")
+
+
 STORIES = [
+    a_founder_who_comes_back_from_a_crash_with_another_address_takes_the_spare_port,
     a_member_s_kept_address_opens_no_port,
     a_peer_whose_member_is_removed_closes_its_port,
 ]

@@ -43,6 +43,17 @@ impl Mapping {
         Mapping::request_as(listen, listen.port()).await
     }
 
+    /// The spare port, from a router that keeps the usual one for an address which this machine had before a crash.
+    pub async fn request_spare(listen: SocketAddr) -> Option<Mapping> {
+        let port = spare_socket(listen)?.port();
+        // The router may only just have come up, and the usual port is the better. NAT-PMP gives a port inside only one outside.
+        Mapping::request_as(listen, port).await?.close().await;
+        match Mapping::request(listen).await {
+            None => Mapping::request_as(listen, port).await,
+            usual => usual,
+        }
+    }
+
     async fn request_as(listen: SocketAddr, outside_port: u16) -> Option<Mapping> {
         let inside = SocketAddrV4::new(own_ip(listen.ip()).filter(Ipv4Addr::is_private)?, listen.port());
         let by_upnp = async {

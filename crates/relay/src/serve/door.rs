@@ -52,7 +52,7 @@ impl Door {
         // Others ask the swarm where they can be dialed. A founder has only the router's word.
         let follows_router = options.node.is_founder() || options.announce.is_some();
         let mut door = Door { to_forward: is_wanted.then_some(socket), follows_router, ..Door::default() };
-        if let Some(mapping) = door.ask_router(output).await {
+        if let Some(mapping) = door.ask_router(false, output).await {
             if follows_router {
                 options.announce = mapping.outside().or(options.announce);
             }
@@ -64,8 +64,13 @@ impl Door {
         Door { _beacon: beacon.ok().flatten(), ..door }
     }
 
-    async fn ask_router(&mut self, output: Output) -> Option<&Mapping> {
-        let mapping = self.mapping.insert(Mapping::request(self.to_forward?).await?);
+    /// A spare port is of use only to a peer that announces it, and a silent router must not hold a start up twice.
+    async fn ask_router(&mut self, takes_spare: bool, output: Output) -> Option<&Mapping> {
+        let mapping = match Mapping::request(self.to_forward?).await {
+            None if takes_spare => Mapping::request_spare(self.to_forward?).await,
+            usual => usual,
+        };
+        let mapping = self.mapping.insert(mapping?);
         let (port, protocol) = (mapping.inside.port(), mapping.protocol());
         output.note(format_args!("the router now forwards port {port} here, by {protocol}"));
         self.inside.send_replace(Some(mapping.inside.into()));
@@ -82,7 +87,7 @@ impl Door {
         while self.to_forward.is_some() && self.mapping.is_none() {
             sleep(rest).await;
             rest = (2 * rest).min(RESTS.1);
-            let outside = self.ask_router(output).await.and_then(Mapping::outside);
+            let outside = self.ask_router(self.follows_router, output).await.and_then(Mapping::outside);
             outside.filter(|_| self.follows_router).into_iter().for_each(&mover);
         }
         match &mut self.mapping {
