@@ -54,7 +54,22 @@ def a_founder_who_comes_back_from_a_crash_with_another_address_takes_the_spare_p
     assert is_answered(world, world.internet.server(), f"{ada.public_ip}:14002 --swarm-key {next(world.folder.rglob('swarm.key'))}")
 
 
+def a_founder_who_starts_before_her_line_with_a_new_address_calls_her_friend(world):
+    ada, data = world.internet.server(), world.folder / "data"
+    found = f"serve --invite --model {MODEL} --blocks 0..4 --data {data}"
+    founder = started(world, ada, found)
+    friend = started(world, world.internet.server(), f"serve {founder.latest('invitation')['invitation']} --blocks 4..8")
+    until((data / "peers" / friend.latest("listening")["peer"]).exists)
+    stop(founder)
+    world.internet.renumber(ada)
+    world.internet.cut(ada)
+    founder = started(world, ada, found)
+    world.internet.heal(ada)
+    founder.latest("complete")
+
+
 STORIES = [
+    a_founder_who_starts_before_her_line_with_a_new_address_calls_her_friend,
     a_founder_who_comes_back_from_a_crash_with_another_address_takes_the_spare_port,
     a_member_s_kept_address_opens_no_port,
     a_peer_whose_member_is_removed_closes_its_port,

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use relay_net::{Identity, JoinAddress, PeerOptions};
+use relay_net::{Identity, JoinAddress};
 
 use super::REVIEW_EVERY;
 use super::hours::Hours;
@@ -122,15 +122,14 @@ pub enum End {
     Rests,
 }
 
-/// Gives a peer that has no folder the identity that it had before its rest, and a founder its swarm.
-pub fn restore(options: &mut PeerOptions) {
-    let mut comeback = comeback();
-    let node = &mut options.node;
-    node.identity = Identity::from_secret(*comeback.secret.get_or_insert_with(rand::random));
-    if node.join.is_empty() && !comeback.peers.is_empty() {
-        node.join = comeback.peers.iter().filter_map(|peer| peer.parse().ok()).collect();
-        (node.remembered, node.has_founded) = (node.join.iter().map(|peer| peer.0.id).collect(), true);
-    }
+/// For a peer that has no folder. It lasts through its rests.
+pub fn identity() -> Identity {
+    Identity::from_secret(*comeback().secret.get_or_insert_with(rand::random))
+}
+
+/// Those that the peer knew before its rest.
+pub fn peers() -> Vec<JoinAddress> {
+    comeback().peers.iter().filter_map(|peer| peer.parse().ok()).collect()
 }
 
 /// `wanted`, on the `last` port if it leaves the port open and that one is free.
