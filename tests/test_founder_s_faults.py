@@ -68,7 +68,31 @@ def a_founder_who_starts_before_her_line_with_a_new_address_calls_her_friend(wor
     founder.latest("complete")
 
 
+def a_founder_s_early_backup_finds_her_swarm_from_another_machine(world):
+    old, new, data, copy = world.internet.server(), world.internet.server(), world.folder / "data", world.folder / "copy"
+    found = f"serve --members --model {MODEL} --span 0 --data"
+    founder = world.type(old, f"{found} {data}")
+    founder.latest("listening")
+    ben, eve = add(world, old, "ben eve", data)
+    shutil.copytree(data, copy)
+    address = started(world, world.internet.server(), f"serve {ben}").latest("listening")["address"]
+    stop(founder)
+
+    founder = world.type(new, f"{found} {copy}")
+    founder.latest("listening")
+    removal = world.type(new, f"members remove eve --data {copy}")
+    removal.end()
+    assert "--join" in removal.said()
+    stop(founder)
+    for flags in [f"--join {address}", ""]:
+        founder = world.type(new, f"{found} {copy} {flags}")
+        founder.latest("complete")
+        stop(founder)
+    assert "has removed `eve`" in fails(world.type(world.internet.server(), f"status --join {eve},{address}"), 2)
+
+
 STORIES = [
+    a_founder_s_early_backup_finds_her_swarm_from_another_machine,
     a_founder_who_starts_before_her_line_with_a_new_address_calls_her_friend,
     a_founder_who_comes_back_from_a_crash_with_another_address_takes_the_spare_port,
     a_member_s_kept_address_opens_no_port,

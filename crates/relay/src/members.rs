@@ -148,6 +148,11 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
             let told = own.len().min(1) + others.len();
             if told == 0 {
                 output.warn("no peer answered, so the swarm hears of this when the founder's next meets one");
+            } else if others.is_empty() && list.invited.keys().any(|name| list.is_member(name)) {
+                output.warn(
+                    "only the founder's own peer answered; if it lacks the other members' peers, as after a restore on \
+                     another machine, they hear of this once you start it with --join and one of their addresses",
+                );
             }
             for name in names {
                 output.text(format_args!(

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use relay_model::Model;
+use relay_net::SwarmKey;
 
 use super::data::Data;
 use super::seat;
@@ -63,6 +64,9 @@ impl Home {
             kept_key.zip(swarm.key).is_some_and(|(kept, given)| kept.to_bytes() == given.to_bytes());
         // A node that the user has named vouches for the model.
         if swarm.is_named() {
+            if let (Some(dir), Some(label), Some(key), true) = (dir, &label, kept_key, invites) {
+                home.rejoin_as_founder(dir, label, key, swarm)?;
+            }
             return Ok(home);
         }
         if let Some(model) = &home.model {
@@ -91,6 +95,22 @@ impl Home {
             keys::succeed(last, file, data.dir());
         }
         Ok(home)
+    }
+
+    /// A backup may know none of her swarm's peers. So the founder of one with members can name a peer by its bare address.
+    fn rejoin_as_founder(
+        &self,
+        dir: &Path,
+        model: &Label,
+        key: SwarmKey,
+        swarm: &mut Swarm,
+    ) -> anyhow::Result<()> {
+        let is_hers = swarm.key.is_none() && key.members().is_some() && self.memory.had_key(key);
+        if let Some(file) = founder::kept_key_file(dir, model).filter(|_| is_hers) {
+            keys::admit(key, Source::Founder(&file), Some(dir))?;
+            (swarm.key, swarm.key_file, swarm.is_own_key) = (Some(key), Some(file), true);
+        }
+        Ok(())
     }
 
     fn in_folder(dir: &Path, swarm: &Swarm) -> anyhow::Result<Home> {
