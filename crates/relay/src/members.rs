@@ -1,12 +1,14 @@
 //! `relay members`: a founder invites people by name, and removes them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
-use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey};
+use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey, is_private_ip};
 
 use crate::failure::BadInput;
 use crate::output::{Event, Output, count, date, table};
@@ -114,7 +116,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
             // A friend elsewhere would look for such a peer on their own machine.
             let is_local = way_in.is_on_loopback();
             peers.retain(|peer| is_local || !peer.ip().is_loopback());
-            peers.truncate(MOST_OTHER_PEERS);
+            let peers = best_ways_in(peers);
             save(&mut list)?;
             for (name, pass) in passes {
                 let invitation = way_in.for_member(pass, &peers).to_string();
@@ -164,6 +166,16 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
             Ok(())
         }
     }
+}
+
+/// A peer in the founder's home is of no use to a friend elsewhere, and those at one address go off together.
+fn best_ways_in(mut peers: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let mut seen = BTreeSet::new();
+    peers.sort_by_cached_key(|peer| {
+        (peer.ip().is_loopback(), is_private_ip(peer.ip()), !seen.insert(peer.ip()))
+    });
+    peers.truncate(MOST_OTHER_PEERS);
+    peers
 }
 
 fn unix_ms() -> u64 {
@@ -253,5 +265,18 @@ pub async fn tell_waits(members: Option<&Members>, output: Output) -> std::io::R
             _ => {}
         }
         tokio::time::sleep(crate::serve::REVIEW_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invitation_names_peers_that_a_friend_can_dial_before_those_at_home() {
+        let sockets = |text: &str| Vec::from_iter(text.split(' ').map(|it| it.parse().unwrap()));
+        let latest =
+            "192.168.0.3:1 192.168.0.4:1 192.168.0.5:1 192.0.2.1:1 192.0.2.1:2 192.0.2.1:3 192.0.2.2:1";
+        assert_eq!(best_ways_in(sockets(latest)), sockets("192.0.2.1:1 192.0.2.2:1 192.0.2.1:2"));
     }
 }
