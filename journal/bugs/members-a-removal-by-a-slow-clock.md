@@ -12,4 +12,4 @@
 
 **Test.** `a_removal_voids_an_invitation_that_the_founder_has_no_note_of_however_slow_her_clock_is` in `crates/net/src/members/tests.rs`.
 
-**Cost.** The founder's list has one more number for each name. A name that is added by a founder who has yet to hear of its removal gets a void invitation, and `list` then shows it as removed.
+**Cost.** The founder's list has one more number for each name. A name that is added by a founder who has yet to hear of its removal gets a void invitation.

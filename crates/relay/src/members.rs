@@ -72,7 +72,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
     if !is_whole {
         output.warn(format_args!(
             "{} was lost or damaged, so names may be missing here; those people stay members, and `remove --unlisted` \
-             takes their names. Whoever was removed stays out",
+             takes their names. Whoever was removed stays out, unless they were added again",
             list_file.display()
         ));
     }
@@ -87,7 +87,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
         kept.and_then(|()| list.write(&list_file))
             .with_context(|| format!("cannot write {}", list_file.display()))
     };
-    list.removals = members.removals();
+    list.catch_up(members.removals(), is_whole);
     let others = Vec::from_iter(others.iter().map(JoinTarget::from));
 
     match action {
@@ -110,6 +110,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                 let pass = members.invite(name.clone())?;
                 list.invited
                     .insert(name.clone(), Invited { made_ms: unix_ms(), follows_ms: pass.follows_ms() });
+                list.in_doubt.remove(&name);
                 passes.push((name, pass));
             }
             let mut peers = members.greet_all(&others).await;
@@ -141,6 +142,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                     ))
                 );
                 members.remove(name.clone(), list.invited.get(name).map_or(0, |it| it.follows_ms))?;
+                list.in_doubt.remove(name);
             }
             // A full disk must not keep the swarm from hearing of it.
             let saved = save(&mut list);
@@ -195,11 +197,19 @@ fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     for name in names {
         let invited_ms = list.invited.get(name).map(|it| it.made_ms);
         let removed_ms = list.removal_of(name).filter(|_| !list.is_member(name)).map(|it| it.removed_ms);
+        let is_in_doubt = removed_ms.is_some() && list.in_doubt.contains(name);
+        if is_in_doubt {
+            output.warn(format_args!(
+                "`{name}` was removed after this list was backed up, and may have been added again; to be sure that they are \
+                 out, remove them again"
+            ));
+        }
+        let removed_ms = removed_ms.filter(|_| !is_in_doubt);
         output.event(&Event::Member { member: name.to_string(), invited_ms, removed_ms })?;
         lines.push([
             name.to_string(),
             day(invited_ms).unwrap_or("?".into()),
-            day(removed_ms).unwrap_or("-".into()),
+            day(removed_ms).unwrap_or(if is_in_doubt { "?" } else { "-" }.into()),
         ]);
     }
     Ok(output.text(table(&lines, 3))?)

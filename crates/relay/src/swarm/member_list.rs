@@ -2,7 +2,7 @@
 //!
 //! Both are lines of text that end with a check. Of a damaged file, all lines that can be read still count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -28,6 +28,8 @@ pub struct MemberList {
     /// The last invitation of each. Only the founder's list has them.
     pub invited: BTreeMap<MemberName, Invited>,
     pub removals: Vec<Removal>,
+    /// Another copy of the founder's folder has removed these, and may have invited them again.
+    pub in_doubt: BTreeSet<MemberName>,
     /// It was written anew after a loss, and the swarm has yet to fill it in.
     pub may_lack_removals: bool,
 }
@@ -70,6 +72,7 @@ impl MemberList {
                     let bytes = HEXLOWER.decode(digits.as_bytes()).unwrap_or_default();
                     list.removals.extend(postcard::from_bytes::<Removal>(&bytes));
                 }
+                ["doubt", name] => list.in_doubt.extend(name.parse()),
                 ["incomplete"] => list.may_lack_removals = true,
                 _ => {}
             }
@@ -80,6 +83,14 @@ impl MemberList {
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
         relay_disk::update(file, self.text().as_bytes(), Readers::Keeper)
+    }
+
+    /// Takes in all the `removals` that are known. One that a whole list lacks shows that the list is outdated for that name.
+    pub fn catch_up(&mut self, removals: Vec<Removal>, is_whole: bool) {
+        let news =
+            removals.iter().filter(|removal| is_whole && self.removal_of(&removal.name) != Some(removal));
+        self.in_doubt.extend(Vec::from_iter(news.map(|removal| removal.name.clone())));
+        self.removals = removals;
     }
 
     pub fn removal_of(&self, name: &MemberName) -> Option<&Removal> {
@@ -101,6 +112,9 @@ impl MemberList {
         let mut text = String::from(if self.may_lack_removals { "incomplete\n" } else { "" });
         for (name, Invited { made_ms, follows_ms }) in &self.invited {
             let _ = writeln!(text, "invited {name} {made_ms} {follows_ms}");
+        }
+        for name in &self.in_doubt {
+            let _ = writeln!(text, "doubt {name}");
         }
         for removal in &self.removals {
             let bytes = postcard::to_stdvec(removal).expect("it is plain data");

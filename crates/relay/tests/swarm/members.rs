@@ -310,6 +310,24 @@ fn a_founder_who_has_lost_her_list_lets_nobody_back_in_and_can_still_remove() {
 }
 
 #[test]
+fn a_restored_list_does_not_show_as_removed_one_who_may_have_been_added_again() {
+    let ada = Ada::with("--model seeded:2");
+    let _founder = ada.found();
+    ada.add(["bob"]);
+    let backup = fs::read(ada.list_file()).unwrap();
+    ada.remove("bob");
+    let [again] = ada.add(["bob"]);
+    fs::write(ada.list_file(), backup).unwrap();
+    for _ in 0..2 {
+        assert_eq!(ada.list(), [("bob".into(), false)]);
+    }
+    Machine::new().run(&format!("status {again}")).expect_exit(0);
+    ada.remove("bob");
+    assert_eq!(ada.list(), [("bob".into(), true)]);
+    Machine::new().run(&format!("status {again}")).expect_error(2, &["has removed `bob`"]);
+}
+
+#[test]
 fn a_founder_who_has_long_been_alone_gives_weights_to_the_first_who_asks() {
     let ada = Ada::with("--model tiny.gguf --span 2");
     let model = Gguf::tiny(2).write(&ada.machine.path(""), "tiny.gguf").display().to_string().leak();
