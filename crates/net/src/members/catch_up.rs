@@ -1,7 +1,7 @@
 //! Whether a process that has been away knows of all removals.
 //!
 //! No disk can show that it is the latest, and the member who answers may be the very one who was removed. So a process greets
-//! all the nodes that it knows. It is *current* once the founder, or another machine with its own invitation, has answered and
+//! all the nodes that it knows, and asks those that it is connected to. It is *current* once the founder, or another machine with its own invitation, has answered and
 //! is current itself; or, when all have had their time, once two other members have answered.
 //!
 //! One that has run all along, but heard from no other member, may have been cut off or merely alone. It asks all again before it
@@ -15,10 +15,12 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::{join, join_all, select};
 use libp2p::swarm::dial_opts::DialOpts;
+use relay_protocol::NodeId;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::papers::Certificate;
-use super::{MemberName, Members};
+use super::{MemberName, Members, Removal};
 use crate::about::ABOUT_PROTOCOL;
 use crate::address::multiaddr;
 use crate::call::Call;
@@ -31,6 +33,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The nodes that the user has named are greeted this much earlier, since the founder's answer spares all other calls.
 const HEAD_START: Duration = Duration::from_millis(250);
 const MOST_REMEMBERED: usize = 32;
+
+/// What a handshake does, on a connection that is open. A member behind a router can be asked in no other way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Comparison {
+    /// From a process that has been away so often, and whose removals have that digest.
+    Question { absences: u32, digest: [u8; 32] },
+    /// It follows all the removals that its sender knows, unless those had the same digest.
+    Answer { absences: u32, is_current: bool },
+}
 
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -45,6 +56,8 @@ pub(super) struct Freshness {
     last_awake: Option<SystemTime>,
     /// How often it has been away. An answer counts only if it was asked for since the last time.
     pub absences: u32,
+    /// How often it has asked all.
+    rounds: u32,
     answers: Answers,
 }
 
@@ -157,6 +170,36 @@ impl Members {
         remembered.truncate(MOST_REMEMBERED);
     }
 
+    /// For a node's open connections, if a round has begun since the one that it last `asked` in.
+    pub(crate) fn question(&self, asked: &mut u32) -> Option<Comparison> {
+        let mut state = self.lock();
+        let Freshness { rounds, absences, .. } = state.freshness;
+        (std::mem::replace(asked, rounds) != rounds)
+            .then(|| Comparison::Question { absences, digest: state.digest() })
+    }
+
+    /// Takes what `node` has said. To a question it gives the removals to send, and then the answer.
+    pub(crate) fn on_comparison(&self, node: NodeId, said: Comparison) -> Option<(Vec<Removal>, Comparison)> {
+        let mut state = self.lock();
+        match said {
+            Comparison::Question { absences, digest } => {
+                let differs = digest != state.digest();
+                let removals = state.removals.values().filter(|_| differs).cloned().collect();
+                Some((removals, Comparison::Answer { absences, is_current: state.freshness.is_current() }))
+            }
+            Comparison::Answer { absences, is_current } => {
+                // A removed member's connections are no longer among these.
+                let theirs = state.connections.iter().rfind(|(it, ..)| *it == node)?.1.clone();
+                if absences == state.freshness.absences
+                    && state.freshness.on_compared(&theirs, is_current, &self.pass.certificate)
+                {
+                    state.wake();
+                }
+                None
+            }
+        }
+    }
+
     /// Bytes have come from another member.
     pub(super) fn on_heard(&self) {
         if PATIENCE * self.quiet_rests.swap(0, Relaxed) >= AWAY {
@@ -176,6 +219,7 @@ impl Members {
                     .then(|| (freshness.absences, freshness.named.clone(), freshness.remembered.clone()))
             };
             if let Some((absences, named, remembered)) = due {
+                self.begin_round();
                 let _ = timeout(PATIENCE, tokio::spawn(self.ask(named, remembered))).await;
                 let mut state = self.lock();
                 state.freshness.answers.has_asked_all |= state.freshness.absences == absences;
@@ -185,6 +229,13 @@ impl Members {
                 self.quiet_rests.fetch_add(1, Relaxed);
             }
         }
+    }
+
+    /// Has each node of the process put the [`question`](Self::question).
+    fn begin_round(&self) {
+        let mut state = self.lock();
+        state.freshness.rounds += 1;
+        state.wake();
     }
 
     async fn ask(&'static self, named: Vec<JoinTarget>, remembered: VecDeque<JoinTarget>) {

@@ -24,6 +24,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use futures::channel::oneshot;
 use relay_protocol::NodeId;
 
+pub use self::catch_up::Comparison;
 use self::catch_up::Freshness;
 use self::papers::Certificate;
 pub use self::papers::{MemberName, Pass, Removal};

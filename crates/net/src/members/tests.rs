@@ -213,6 +213,51 @@ async fn a_peer_that_waits_for_word_of_removals_is_no_holder_meanwhile() {
 }
 
 #[tokio::test]
+async fn a_peer_that_wakes_asks_the_members_that_it_cannot_dial_over_their_connections() {
+    use crate::wire::{Frame, Hello, Inbox, Outbox, PROTOCOL};
+
+    let ada = founder();
+    let bob = invite(ada, "bob");
+    let his = peer(bob, 0, &[]).await;
+    let mut links = Vec::new();
+    for member in ["carol", "dave"].map(|who| invite(ada, who)) {
+        let key = Some(SwarmKey::of(member));
+        let mut call = crate::call::Call::make(&his.address().0, PROTOCOL, key, None).await.unwrap();
+        let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
+        let model = Some(options(member, &[]).model.info().clone());
+        outbox.greet(&Hello { model, listens: None, caller_port: None, reads_coded: false }).unwrap();
+        poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
+        poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap();
+        links.push((member, call, outbox, inbox));
+    }
+    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    assert!(!bob.may_serve());
+    links[0].0.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
+
+    let woken = bob.lock().freshness.absences;
+    for (member, call, outbox, inbox) in &mut links {
+        let question = loop {
+            let Frame::Compare(said) =
+                poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap()
+            else {
+                continue;
+            };
+            if matches!(*said, Comparison::Question { absences, .. } if absences == woken) {
+                break *said;
+            }
+        };
+        let (removals, answer) = member.on_comparison(his.address().0.id, question).unwrap();
+        for frame in
+            removals.into_iter().map(|it| Frame::Removal(it.into())).chain([Frame::Compare(answer.into())])
+        {
+            outbox.push(&frame, None).unwrap();
+        }
+        poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
+    }
+    until(bob, |state| state.freshness.is_current() && state.removals.len() == 1).await;
+}
+
+#[tokio::test]
 async fn a_peer_that_has_heard_from_nobody_asks_before_it_serves_but_needs_no_answer() {
     let ada = founder();
     let [bob, carol, dave, eve] = ["bob", "carol", "dave", "eve"].map(|who| invite(ada, who));

@@ -254,10 +254,12 @@ impl Channel {
     }
 
     /// Sends a frame that does not count as use. A channel that has no room for it is about to be dropped.
-    pub(super) fn tell(&mut self, frame: &Frame) {
-        if !self.said_bye && self.outbox.push(frame, None).is_ok() {
+    pub(super) fn tell(&mut self, frame: &Frame) -> bool {
+        let is_queued = !self.said_bye && self.outbox.push(frame, None).is_ok();
+        if is_queued {
             self.wake();
         }
+        is_queued
     }
 
     fn write(&mut self, edge: Option<&dyn Edge>) {
@@ -309,7 +311,7 @@ impl Channel {
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
             // The side that sought a link to a relayed peer need not be the one that dialed it.
             (Frame::Filler, true) => self.keep(),
-            (Frame::Heartbeat(_) | Frame::Removal(_) | Frame::Unknown, true) => {}
+            (Frame::Heartbeat(_) | Frame::Removal(_) | Frame::Compare(_) | Frame::Unknown, true) => {}
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,

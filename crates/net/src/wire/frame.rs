@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::coding;
 use super::dial_limit::Cause;
+use crate::members::Comparison;
 use crate::{Edge, Removal};
 
 const PREFIX_BYTES: usize = 4;
@@ -39,6 +40,8 @@ pub enum Frame {
     Removal(Box<Removal>),
     /// The rest of its bytes are another frame, [made smaller](coding). That one is read in its place.
     Coded,
+    /// Removals are compared again, on a connection that has outlasted a sleep.
+    Compare(Box<Comparison>),
     /// What is read in the place of a frame or a message that only a later build knows. It is never sent, and stays the last.
     #[serde(skip)]
     Unknown,
