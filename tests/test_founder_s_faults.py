@@ -1,9 +1,6 @@
 """Founders and members who move, crash or are shut out, in network namespaces. All run at once."""
 
-import base64
-import json
 import shutil
-import socket
 
 import pytest
 from harness import MODEL, PATIENCE, until

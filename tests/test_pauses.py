@@ -78,7 +78,7 @@ def digest(*way_in):
 
 
 def test_the_table_has_every_flag():
-    flags = set(re.findall(r"^ +(?:-\w, )?(--[a-z-]+)", run("serve", "--help", text=True).stdout, re.M))
+    flags = set(re.findall(r"^ +(?:-\w, )?(--[a-z-]+)", run("serve", "--help", text=True).stdout, re.MULTILINE))
     assert flags - {"--help"} == {word for row, _ in [*TABLE.values(), (HERE, "")] for word in row.split() if word.startswith("--")}
 
 

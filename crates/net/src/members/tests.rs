@@ -226,6 +226,8 @@ async fn a_peer_that_wakes_asks_the_members_that_it_cannot_dial_over_their_conne
         let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
         let model = Some(options(member, &[]).model.info().clone());
         outbox.greet(&Hello { model, listens: None, caller_port: None, reads_coded: false }).unwrap();
+        // It keeps the connection from being closed as unused.
+        outbox.push(&Frame::Filler, None).unwrap();
         poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
         poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap();
         links.push((member, call, outbox, inbox));
