@@ -1,4 +1,4 @@
-//! Keeps the spelling of a control token from being taken for that token, so that a file which an agent reads cannot forge turns.
+//! Keeps the spelling of a control token from being taken for that token, so that a file in a chat cannot forge turns.
 //!
 //! Before the template runs, a *wedge* is put into each such spelling. The tokenizer looks for its added tokens, takes the wedges
 //! out, and only then cuts the rest. So that rest has the tokens that it would have in any other text.
@@ -7,6 +7,7 @@ use tokenizers::{Model, OffsetType, PreTokenizer, Token, Tokenizer};
 
 /// A template is searched for so many added tokens that are not special. Gemma 3 has some thousands.
 const MOST_SEARCHED: usize = 1 << 14;
+const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 /// One byte that JSON's strings allow. In a token, a letter that Unicode never assigns stands in for it, so that no token can forge it.
 pub const FLAG: char = '\x7F';
 /// That letter.
@@ -22,7 +23,7 @@ impl Controls {
     pub fn new(added: &[(String, bool)], template: &str) -> Controls {
         let of_kind =
             |kind| added.iter().filter(move |(_, is_special)| *is_special == kind).map(|(it, _)| it);
-        let written = of_kind(false).take(MOST_SEARCHED).filter(|it| template.contains(*it));
+        let written = of_kind(false).take(MOST_SEARCHED).filter(|it| writes(template, it));
         let mut all = Vec::from_iter(of_kind(true).chain(written).filter(|it| can_be_parted(it)).cloned());
         all.sort_unstable();
         all.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
@@ -65,6 +66,14 @@ impl Controls {
         let text = text.replace(FLAG, &STAND_IN.to_string());
         insert(&text, &FLAG.to_string(), self.find_in(&text).map(|(at, _)| at))
     }
+}
+
+/// Many templates put a turn's token together, as in `'<|' + role + '|>'`.
+fn writes(template: &str, spelling: &str) -> bool {
+    let has =
+        |piece: &str| piece.starts_with(|it: char| it.is_ascii_punctuation()) && template.contains(piece);
+    let mut halves = ROLES.iter().filter_map(|role| spelling.split_once(role));
+    template.contains(spelling) || halves.any(|(before, after)| has(before) && has(after))
 }
 
 fn insert(text: &str, mark: &str, places: impl Iterator<Item = usize>) -> String {

@@ -81,10 +81,10 @@ impl AnswerFormat {
     }
 
     /// Gives `prompt` back the blank space that its template has trimmed off a begun JSON string. There it is part of the value.
-    pub(super) fn restore_trimmed(&self, prompt: &mut String) {
+    pub(super) fn restore_trimmed(&self, prompt: &mut String, wedge: &str) {
         let (kept, blank) = self.begun_json.split_at(self.begun_json.trim_end().len());
         let is_in_string = kept.replace(r"\\", "").replace(r#"\""#, "").matches('"').count() % 2 == 1;
-        if is_in_string && prompt.ends_with(kept.trim_start()) {
+        if is_in_string && prompt.replace(wedge, "").ends_with(kept.trim_start()) {
             *prompt += blank;
         }
     }

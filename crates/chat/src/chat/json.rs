@@ -47,6 +47,25 @@ impl Json {
         json.unwrap_or_else(|| Json::Verbatim(raw.to_owned()))
     }
 
+    /// The same after a `change` to each string and each key, which may only add digits.
+    pub fn with_texts(self, change: &impl Fn(&mut String)) -> Json {
+        let changed = |mut text: String| {
+            change(&mut text);
+            text
+        };
+        match self {
+            Json::Plain(Value::String(text)) => Json::Plain(changed(text).into()),
+            Json::Plain(_) => self,
+            Json::Verbatim(raw) => {
+                Json::Verbatim(RawValue::from_string(changed(raw.get().into())).unwrap_or(raw))
+            }
+            Json::List(items) => Json::List(items.into_iter().map(|it| it.with_texts(change)).collect()),
+            Json::Object(fields) => Json::Object(
+                fields.into_iter().map(|(key, it)| (changed(key), it.with_texts(change))).collect(),
+            ),
+        }
+    }
+
     /// On one line, with a space after each comma and colon.
     pub fn spaced(&self) -> String {
         self.write(Spaced)
@@ -90,6 +109,27 @@ pub fn take_written(fields: &mut Map<String, Value>) -> IndexMap<String, Json> {
     match fields.shift_remove(AS_WRITTEN).and_then(read) {
         Some(Json::Object(written)) => written,
         _ => IndexMap::new(),
+    }
+}
+
+/// Does to an object what [`Json::with_texts`] does, and to the text that [`keep_numbers`] has kept of it.
+pub fn change_texts(fields: &mut Map<String, Value>, change: &impl Fn(&mut String)) {
+    fn within(value: &mut Value, change: &impl Fn(&mut String)) {
+        match value {
+            Value::String(text) => change(text),
+            Value::Array(items) => items.iter_mut().for_each(|item| within(item, change)),
+            Value::Object(fields) => change_texts(fields, change),
+            _ => {}
+        }
+    }
+    let written = take_written(fields);
+    for (mut key, mut value) in std::mem::take(fields) {
+        change(&mut key);
+        within(&mut value, change);
+        fields.insert(key, value);
+    }
+    if !written.is_empty() {
+        fields.insert(AS_WRITTEN.into(), Json::Object(written).with_texts(change).compact().into());
     }
 }
 

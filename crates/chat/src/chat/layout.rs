@@ -434,7 +434,7 @@ mod tests {
     fn prompt(source: &str, messages: Value) -> Result<String, InputError> {
         let chat = json!({"messages": messages, "tools": [{"name": "shell"}]});
         let template = ChatTemplate::new(Some(source), "", "", vec!["<end>".into()]);
-        Ok(serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template)?.0)
+        Ok(serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template, &Default::default())?.0)
     }
 
     fn said(role: &str, content: &str) -> Value {

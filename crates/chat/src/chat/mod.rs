@@ -12,6 +12,7 @@ mod layout;
 mod lists;
 mod message;
 pub(crate) mod parameter;
+mod parting;
 mod plainer;
 mod prefix;
 mod probe;
@@ -38,6 +39,7 @@ pub use json::{drop_kept_text, keep_numbers, unquote_arguments};
 use layout::Renderer;
 use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
+use parting::Parting;
 pub(crate) use reader::PYTHON_WORDS;
 pub use reader::{AnswerReader, CallPiece, Parts};
 use results::number_calls;
@@ -109,11 +111,11 @@ impl Chat {
         earlier: &[u32],
     ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         // What the template writes after a made-up answer closes the real one, and repeats no opening.
-        let (mut chat, wedge) = self.with_controls_parted(model);
-        let mark = String::from_iter(wedge.chars().rev());
+        let (mut chat, parting) = (self.clone(), Parting::new(self, model));
+        let mark = String::from_iter(parting.wedge.chars().rev());
         chat.messages.splice(..0, [ChatMessage::new("user", "?"), ChatMessage::new("assistant", &mark)]);
         let after_mark = |chat: &Chat| {
-            let (text, format) = chat.prompt_text(&model.chat_template())?;
+            let (text, format) = chat.prompt_text(&model.chat_template(), &parting)?;
             let (_, rest) = text.rsplit_once(&mark).ok_or_else(|| InputError::Chat {
                 reason: "its template leaves out the earlier answer".into(),
             })?;
@@ -122,7 +124,7 @@ impl Chat {
         let (mut rest, mut format) = after_mark(&chat)?;
         // Some templates move every system message to the start.
         if let [_, _, system, question] = &mut chat.messages[..]
-            && !rest.contains(system.content.trim())
+            && !rest.replace(&parting.wedge, "").contains(system.content.trim())
         {
             question.content = format!("{}\n\n{}", system.content, question.content);
             chat.messages.remove(2);
@@ -130,7 +132,8 @@ impl Chat {
         }
         let has_ended = earlier.last().is_some_and(|last| model.info().end_tokens.contains(last));
         let answered = &earlier[..earlier.len() - usize::from(has_ended)];
-        Ok(([answered, &model.text().parted_tokens(&rest, &wedge, model.most_tokens())?].concat(), format))
+        let rest = model.text().parted_tokens(&rest, &parting.wedge, model.most_tokens())?;
+        Ok(([answered, &rest].concat(), format))
     }
 
     fn prompt_by(
@@ -138,42 +141,9 @@ impl Chat {
         model: &Model,
         template: &ChatTemplate,
     ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
-        let (chat, wedge) = self.with_controls_parted(model);
-        let (text, format) = chat.prompt_text(template)?;
-        Ok((model.text().encode_chat(&text, &wedge, model.most_tokens())?, format))
-    }
-
-    /// A copy in which no tool's result can spell a control token, and the [wedge](crate::controls) that prevents it. Nor can a
-    /// call's arguments, into which a model copies what it has read, or a later answer that repeats a result's spelling.
-    /// Where there are tools, the user's messages count as results: agents put files into them, and the model can act on a forgery.
-    fn with_controls_parted(&self, model: &Model) -> (Chat, String) {
-        let (mut chat, wedge, controls) =
-            (self.clone(), layout::stem_of_marks(self), model.text().controls());
-        let (mut read, last) = (BTreeSet::new(), self.messages.len().saturating_sub(1));
-        let has_tools = !self.tools.is_empty() || !self.loaded_tools.is_empty();
-        for (index, message) in chat.messages.iter_mut().enumerate() {
-            if message.role == "assistant" && !(self.continue_final_message && index == last) {
-                // Some callers write an answer's thoughts into its content.
-                let is_quoted = |spelling: &str| read.contains(spelling) && !thoughts::is_tag(spelling);
-                message.content = controls.part(&message.content, &wedge, is_quoted);
-                message.thoughts = controls.part(&message.thoughts, &wedge, |it| read.contains(it));
-            }
-            // The tags of tools and thoughts leave no turn, and Qwen's templates expect them in the user's text.
-            let is_harmless = |spelling: &str| spelling.contains("tool_") || thoughts::is_tag(spelling);
-            let may_forge = || {
-                has_tools && !controls.find_in(&self.messages[index].content).all(|(_, it)| is_harmless(it))
-            };
-            // Templates also call a result's role `ipython`, `function` or `observation`.
-            if !message.is_system() && (may_forge() || message.role != "user") && message.role != "assistant"
-            {
-                read.extend(controls.find_in(&self.messages[index].content).map(|(_, spelling)| spelling));
-                message.content = controls.part(&message.content, &wedge, |_| true);
-            }
-            for call in &mut message.tool_calls {
-                call.arguments = controls.part(&call.spaced_arguments(), &wedge, |_| true);
-            }
-        }
-        (chat, wedge)
+        let parting = Parting::new(self, model);
+        let (text, format) = self.prompt_text(template, &parting)?;
+        Ok((model.text().encode_chat(&text, &parting.wedge, model.most_tokens())?, format))
     }
 
     /// The tools that `tool_choice` leaves.
@@ -196,13 +166,18 @@ impl Chat {
         self.callable_tools().next().is_none() && self.tools.len() + self.loaded_tools.len() > 0
     }
 
-    fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), InputError> {
+    fn prompt_text(
+        &self,
+        template: &ChatTemplate,
+        parting: &Parting<'_>,
+    ) -> Result<(String, AnswerFormat), InputError> {
         let refusal = |reason: &str| Err(InputError::Chat { reason: reason.into() });
         // Each result gets a copy of its call's name.
         if self.messages.iter().flat_map(|it| &it.tool_calls).any(|call| call.name.len() > LONGEST_NAME) {
             return refusal(&format!("a call's name may have up to {LONGEST_NAME} bytes"));
         }
-        let (earlier, begun) = match self.messages.split_last() {
+        let shown = &parting.apply(self);
+        let (earlier, begun) = match shown.messages.split_last() {
             None => return refusal("there are no messages"),
             Some((last, earlier)) if self.continue_final_message => {
                 if last.role != "assistant" || !last.tool_calls.is_empty() {
@@ -212,12 +187,14 @@ impl Chat {
                 }
                 (earlier, Some(last))
             }
-            Some(_) => (&self.messages[..], None),
+            Some(_) => (&shown.messages[..], None),
         };
         let thoughts = ThoughtFormat::of_template(template);
         let calls = self.call_format(template, thoughts);
-        let begun_text =
-            begun.and_then(|it| thoughts.split(it).1).filter(|_| self.callable_tools().next().is_some());
+        let begun_text = begun
+            .and(self.messages.last())
+            .and_then(|it| thoughts.split(it).1)
+            .filter(|_| self.callable_tools().next().is_some());
         let names =
             Vec::from_iter(self.tools.iter().chain(&self.loaded_tools).map(|tool| tool.name.as_str()));
         if calls.as_ref().zip(begun_text).is_some_and(|(calls, text)| calls.begins_in(text, &names)) {
@@ -227,12 +204,12 @@ impl Chat {
         }
         let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
         let renderer = Renderer {
-            chat: self,
+            chat: shown,
             template,
-            variables: effort::fitted_variables(self, template),
+            variables: effort::fitted_variables(shown, template),
             thoughts,
             calls: calls.as_ref().or(of_harmony.as_ref()),
-            stem: layout::stem_of_marks(self),
+            stem: layout::stem_of_marks(shown),
             lacks_names: false.into(),
         };
         let mut earlier = number_calls(earlier);
@@ -247,7 +224,7 @@ impl Chat {
         let lacks_names = renderer.lacks_names.get();
         let mut format = AnswerFormat::new(self, thoughts, start, calls);
         format.prompt_lacks_names = lacks_names;
-        format.restore_trimmed(&mut text);
+        format.restore_trimmed(&mut text, &parting.wedge);
         Ok((text, format))
     }
 

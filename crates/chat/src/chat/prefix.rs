@@ -57,7 +57,7 @@ mod tests {
 
     fn prompt(source: &str, chat: Value) -> String {
         let template = ChatTemplate::new(Some(source), "", "", vec!["<end>".into()]);
-        serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template).unwrap().0
+        serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template, &Default::default()).unwrap().0
     }
 
     fn each(filter: &str, turn: &str) -> String {
