@@ -25,6 +25,11 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     if whole.is_null() {
         return Err("it has no config.json".into());
     }
+    if whole["quantization"]["group_size"].is_u64() {
+        return Err(
+            "its setting `quantization` is MLX's, which is not supported; use the publisher's folder or a GGUF file".into(),
+        );
+    }
     let inner = multimodal::text_config(&whole)?;
     let json = inner.as_ref().unwrap_or(&whole);
     let family = Family::named(Dialect::HuggingFace, json["model_type"].as_str().unwrap_or("unnamed"))?;

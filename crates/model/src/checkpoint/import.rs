@@ -343,6 +343,16 @@ impl Tensors {
                 "`{name}` is {found:?} of {found_kind}, where its settings make it {shape:?} of {kind}"
             ));
         }
+        // Nothing else tells such a copy from its original, whose norms lack the 1 that they are used with.
+        if self.dialect == Dialect::HuggingFace
+            && matches!((&stored.shape[..], shape), ([_, (2..), 1], [_, _]))
+        {
+            return Err(format!(
+                "`{name}` is {:?}, as MLX saves a convolution, and MLX changes other weights too; use the publisher's folder or a \
+                 GGUF file",
+                stored.shape
+            ));
+        }
         if stored.offset.saturating_add(bytes as u64) > stored.file.length() {
             return Err(format!("it is cut short, before the end of `{name}`; download it again"));
         }

@@ -178,3 +178,26 @@ fn a_tokenizer_that_is_to_spell_out_special_tokens_is_refused() {
     fs::write(dir.path().join("tokenizer_config.json"), r#"{"split_special_tokens": true}"#).unwrap();
     assert_refused(dir.path(), "`split_special_tokens`");
 }
+
+#[test]
+fn a_folder_that_mlx_has_converted_is_refused_by_that_name() {
+    for family in ["qwen3.5", "qwen3.5-moe", "qwen4"] {
+        let dir = crate::copy_of(family);
+        let files = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+        for path in files.filter(|path| path.extension().is_some_and(|it| it == "safetensors")) {
+            let bytes = fs::read(&path).unwrap();
+            let (length, rest) = bytes.split_first_chunk().unwrap();
+            let (header, weights) = rest.split_at(u64::from_le_bytes(*length) as usize);
+            let mut header: serde_json::Map<_, _> = serde_json::from_slice(header).unwrap();
+            for (_, tensor) in header.iter_mut().filter(|(name, _)| name.contains("conv1d")) {
+                tensor["shape"].as_array_mut().unwrap().swap(1, 2);
+            }
+            let header = serde_json::to_vec(&header).unwrap();
+            fs::write(path, [&(header.len() as u64).to_le_bytes()[..], &header, weights].concat()).unwrap();
+        }
+        assert_refused(dir.path(), "as MLX saves");
+    }
+    let dir = exported(1);
+    configure(dir.path(), "quantization", json!({"group_size": 64, "bits": 4}));
+    assert_refused(dir.path(), "is MLX's");
+}
