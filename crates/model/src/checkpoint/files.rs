@@ -1,5 +1,6 @@
 //! A checkpoint's own files, on this machine's disk or on a web server.
 
+use super::holes::Rows;
 use super::web::{MOST_TEXT_BYTES, Upload, WebFile, WebFolder};
 use positioned_io::ReadAt;
 use same_file::Handle;
@@ -213,7 +214,7 @@ impl File {
 /// Consecutive bytes of a part.
 #[derive(Debug)]
 pub enum Extent {
-    File { file: Arc<File>, offset: u64, length: u64 },
+    File { file: Arc<File>, offset: u64, length: u64, rows: Option<Arc<Rows>> },
     Memory(Vec<u8>),
 }
 
@@ -230,8 +231,8 @@ impl Extent {
         let length = self.length() / count as u64;
         let start = index as u64 * length;
         match self {
-            Extent::File { file, offset, .. } => {
-                Extent::File { file: file.clone(), offset: offset + start, length }
+            Extent::File { file, offset, rows, .. } => {
+                Extent::File { file: file.clone(), offset: offset + start, length, rows: rows.clone() }
             }
             Extent::Memory(bytes) => Extent::Memory(bytes[start as usize..][..length as usize].into()),
         }

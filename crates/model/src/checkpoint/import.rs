@@ -2,6 +2,7 @@
 
 use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
+use super::holes::Rows;
 use super::manifest::{Listing, Manifest};
 use super::names::{EXPERT, FUSED, SHARD, block_prefix, stored_names};
 use super::quantisation::Quantisation;
@@ -356,7 +357,8 @@ impl Tensors {
         if stored.offset.saturating_add(bytes as u64) > stored.file.length() {
             return Err(format!("it is cut short, before the end of `{name}`; download it again"));
         }
-        Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64 })
+        let rows = Rows::of(name, shape, bytes).map(Arc::new);
+        Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64, rows })
     }
 }
 

@@ -10,6 +10,7 @@ mod gguf;
 mod gguf_header;
 mod gguf_tokenizer;
 mod gguf_tokenizer_keys;
+mod holes;
 mod hub;
 mod hugging_face;
 mod hugging_face_text;

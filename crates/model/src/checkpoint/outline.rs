@@ -9,7 +9,7 @@ use super::origin::Origin;
 use super::scan::scan;
 use super::store::Store;
 use super::web::{PARALLEL_REQUESTS, Upload};
-use super::{Checkpoint, gguf, hugging_face};
+use super::{Checkpoint, gguf, holes, hugging_face};
 use crate::hub_name::HubName;
 use crate::{Model, ModelError, ModelInfo, ModelSpec};
 use std::path::{Path, PathBuf};
@@ -151,11 +151,13 @@ fn failure(line: &Line, path: PathBuf, problem: String) -> ModelError {
 
 fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
     let bytes = extents.iter().map(Extent::length).sum::<u64>() as usize;
-    scan(&Vec::from_iter((0..bytes).step_by(CHUNK_BYTES)), |offset, buffer| {
+    let chunks = scan(&Vec::from_iter((0..bytes).step_by(CHUNK_BYTES)), |offset, buffer| {
         let chunk = &mut buffer[..(bytes - offset).min(CHUNK_BYTES)];
         files::gather(extents, Upload::Opened, offset as u64, chunk)?;
-        Ok(blake3::hash(chunk).into())
-    })
+        io::Result::Ok((*blake3::hash(chunk).as_bytes(), holes::zero_runs(extents, chunk, offset)))
+    })?;
+    let (hashes, runs): (_, Vec<_>) = chunks.into_iter().unzip();
+    holes::check(extents, runs.into_iter().flatten()).map(|()| hashes)
 }
 
 /// Changes whenever these bytes may have. `None` if their server gives no way to tell.
@@ -164,7 +166,7 @@ fn fingerprint(extents: &[Extent]) -> Option<blake3::Hash> {
     for extent in extents {
         match extent {
             Extent::Memory(bytes) => hasher.update(bytes),
-            Extent::File { file, offset, length } => {
+            Extent::File { file, offset, length, .. } => {
                 let File::Web(file) = &**file else { return None };
                 let place = (&file.named_url, file.version.as_ref()?, file.length, offset, length);
                 hasher.update(&postcard::to_stdvec(&place).ok()?)

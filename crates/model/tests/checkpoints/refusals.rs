@@ -60,6 +60,42 @@ fn a_truncated_or_foreign_file_is_called_so() {
 }
 
 #[test]
+fn a_download_that_has_its_length_and_not_all_its_bytes_is_refused() {
+    let (dir, folder) = (tempdir().unwrap(), tempdir().unwrap());
+    export(&Model::open(&ModelSpec::Seeded(8)).unwrap(), folder.path()).unwrap();
+    let (gguf, shard) =
+        (Gguf::tiny(2).write(dir.path(), "tiny.gguf"), folder.path().join("model.safetensors"));
+    for (model, file) in [(gguf.as_path(), &gguf), (folder.path(), &shard)] {
+        let whole = fs::read(file).unwrap();
+        let at = |tenth: usize| whole.len() * tenth / 10;
+        for hole in (2..10).flat_map(|tenth| [at(tenth)..at(tenth + 1), at(tenth)..whole.len()]) {
+            let mut bytes = whole.clone();
+            bytes[hole].fill(0);
+            fs::write(file, bytes).unwrap();
+            assert_refused(model, "unfinished download");
+        }
+    }
+}
+
+#[test]
+fn padding_dead_neurons_and_untrained_matrices_are_no_holes() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    for (name, rows) in [
+        ("token_embd", 100..260),
+        ("output", 100..260),
+        ("blk.0.ffn_gate", 100..700),
+        ("blk.0.ffn_up", 0..300),
+        ("blk.0.ffn_down", 0..256),
+        ("blk.0.attn_output", 0..256),
+    ] {
+        let Tensor { shape, bytes, .. } = gguf.tensors.get_mut(&format!("{name}.weight")).unwrap();
+        let row = bytes.len() / shape[1] as usize;
+        bytes[rows.start * row..rows.end * row].fill(0);
+    }
+    crate::open(&gguf.write(dir.path(), "zeros.gguf"));
+}
+
+#[test]
 fn a_broken_folder_says_what_is_wrong() {
     let dir = tempdir().unwrap();
     assert_refused(dir.path(), "no config.json");
