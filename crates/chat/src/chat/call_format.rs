@@ -152,6 +152,11 @@ impl CallFormat {
             && heads.chain(middles).any(|it| text.contains(letters(&it).trim_start_matches("\",")))
     }
 
+    /// Whether a blank line may follow `middle`. DeepSeek's models write one if a call has no arguments, and only some templates for them do.
+    pub fn may_have_blank_line(&self) -> bool {
+        self.middle.ends_with('\n') && self.tags.as_ref().is_some_and(ArgumentTags::mark_strings)
+    }
+
     /// What may follow a name. GLM-4.7 has no `middle`, but only the next tag.
     pub fn name_ends(&self) -> Vec<&str> {
         match &self.tags {

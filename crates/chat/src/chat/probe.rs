@@ -119,9 +119,14 @@ impl Probe<'_> {
         let (before_string, rest) = rest.split_once("zq_value")?;
         let (between, rest) = rest.split_once("zq_count")?;
         let (before_json, rest) = rest.split_once("7315")?;
-        let close = between.strip_suffix(open).filter(|&close| rest.strip_suffix(tail) == Some(close))?;
+        // DeepSeek writes a blank line in the place of no arguments.
+        let ends_alike = |rest: &str| rest == tail || tail.strip_prefix('\n') == Some(rest);
+        let close =
+            between.strip_suffix(open).filter(|&close| rest.strip_prefix(close).is_some_and(ends_alike))?;
 
-        let format = self.format("{}", |rest| rest.split_at_checked(middle.len()))?;
+        let value = format!("zq_value{close}");
+        let format =
+            self.format(ARGUMENTS, |rest| Some((rest.get(..middle.len())?, rest.split_once(&value)?.1)))?;
         // A value must end with a tag, and with a letter that JSON does not have outside its strings.
         let is_usable = close.trim_start_matches('\n').starts_with('<')
             && [open, before_string, before_json, &format.close].iter().all(|part| !part.is_empty());

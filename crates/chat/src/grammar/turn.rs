@@ -136,7 +136,12 @@ fn calls_rules(format: &CallFormat, ending: &Ending, markup: Markup<'_>) -> Stri
     // One terminal each, since a name may begin with another and its number.
     let header = |(index, name): (usize, &String)| {
         let number = if format.is_numbered { "/:[0-9]{1,6}/" } else { "" };
-        format!("HEADER_{index}: {} {number} {}\n", markup.literal(name), markup.literal(&format.middle))
+        let blank = if format.may_have_blank_line() { r#""\n"?"# } else { "" };
+        format!(
+            "HEADER_{index}: {} {number} {} {blank}\n",
+            markup.literal(name),
+            markup.literal(&format.middle)
+        )
     };
     let headers: String = ending.tools.iter().enumerate().map(header).collect();
     // A line break that may part two calls does not commit the model to another.

@@ -107,6 +107,9 @@ impl CallReader {
         unread: &mut Unread,
         json: &mut String,
     ) -> Option<State> {
+        if matches!(self.state, State::BeforeKey) && format.calls.as_ref()?.may_have_blank_line() {
+            unread.skip_line_breaks()?;
+        }
         // Models sometimes leave out the line break before a value's closing tag.
         let value_ends = [tags.close.trim_end(), tags.close.trim()];
         Some(match &mut self.state {

@@ -185,3 +185,17 @@ fn a_list_may_be_written_as_python_does_if_the_template_writes_it_so() {
     );
     assert_eq!(read(&other, &object, "{'unit': 'C'}"), None);
 }
+
+#[test]
+fn deepseek_may_write_a_blank_line_in_a_call_without_arguments() {
+    let argument = r#"'<parameter name="' + k + '" string="' + (v is string) | string | lower + '">' + text + '</parameter>\n'"#;
+    let with_city_call =
+        "<invoke name=\"f\">\n<parameter name=\"city\" string=\"true\">Oslo</parameter>\n</invoke>";
+    for close in ["'</invoke>'", "('' if f.arguments else '\n') + '</invoke>'"] {
+        let deepseek = in_tags(r#"'<invoke name="' + f.name + '">\n'"#, argument, close, "");
+        for blank in ["", "\n"] {
+            let answer = format!("<invoke name=\"g\">\n{blank}</invoke>{with_city_call}");
+            assert_eq!(deepseek.read(&with_city(), &answer), called("", "", &[("g", json!({})), oslo()]));
+        }
+    }
+}
