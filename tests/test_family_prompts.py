@@ -3,6 +3,9 @@
 The templates are made up. Where a family lacks an effort, the right prompt is transformers' for the nearest that it has.
 """
 
+import subprocess
+from pathlib import Path
+
 import pytest
 from talker import CONTROL_TOKENS, write_talker
 from test_prompts import ASK, TOOLS, call, ours, result, said, spell, theirs
@@ -35,7 +38,61 @@ def shown(model, chats):
     return [*map(spell, ours(model, chats))]
 
 
+def refusal(model, chat):
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        ours(model, [chat])
+    return (failure.value.stdout + failure.value.stderr).decode()
+
+
 @pytest.mark.parametrize("thinking", [True, False])
 def test_deepseek_v4_is_shown_its_calls_in_its_own_markup(tmp_path, thinking):
     model = write_model(tmp_path, DEEPSEEK)
     assert shown(model, [AGENT | {"chat_template_kwargs": {"thinking": thinking}}]) == [spell(theirs(model, **AGENT, thinking=thinking))]
+
+
+EFFORTS = ["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+TURNS = """\
+{{ tools | tojson if tools }}{% for m in messages %}[{{ m.role }}]{{ '<think>' ~ m.reasoning_content ~ '</think>' if m.reasoning_content }}{{ m.content }}
+{%- for call in m.tool_calls %}<|call|>{{ call.function | tojson }};{% endfor %}<|end|>{% endfor %}
+{%- if add_generation_prompt %}[assistant]{% endif %}"""
+SWITCH = "{{ '<think></think>' if add_generation_prompt and enable_thinking is false }}"
+# Each template, and the effort that it has for each of those.
+FAMILIES = {
+    "glm-5.2": (
+        "{{ 'Effort: ' ~ ('High' if reasoning_effort == 'high' else 'Max') if enable_thinking is not false }}" + TURNS + SWITCH,
+        "none high high high high max max",
+    ),
+    "glm-5.3": ("Effort: {{ (reasoning_effort if reasoning_effort in ['low', 'high'] else 'max') | capitalize }}" + TURNS, "low low low high high max max"),
+    "qwen3.8": (
+        "{{ {'low': 'Be quick.', 'medium': '', 'xhigh': 'Take care.'}[reasoning_effort | default('xhigh')] + '' if enable_thinking is not false }}" + TURNS + SWITCH,
+        "none low low medium xhigh xhigh xhigh",
+    ),
+    "deepseek-v4": ("{{ {'high': 'Be thorough.', 'max': 'Spare nothing.'}.get(reasoning_effort, '') if thinking }}" + DEEPSEEK, "none low low low high max max"),
+    "mistral-medium-3.5": (
+        "{{ raise_exception('none or high') if reasoning_effort | default('none') not in ['none', 'high'] }}{{ reasoning_effort | default('none') }}" + TURNS,
+        "none none high high high high high",
+    ),
+    "gpt-oss": ("Reasoning: {{ reasoning_effort | default('medium') }}" + TURNS, " ".join(EFFORTS)),
+}
+
+
+@pytest.mark.parametrize("name", FAMILIES)
+def test_each_effort_gives_the_prompt_of_the_nearest_that_the_family_has(tmp_path, name):
+    model, nearest = write_model(tmp_path, FAMILIES[name][0]), FAMILIES[name][1].split()
+    for chat in [{"messages": [ASK]}, AGENT]:
+        switches = [dict.fromkeys(["thinking", "enable_thinking"], effort != "none") for effort in EFFORTS]
+        expected = [spell(theirs(model, **chat, **switch, reasoning_effort=effort)) for effort, switch in zip(nearest, switches)]
+        assert shown(model, [chat | {"reasoning_effort": effort} for effort in EFFORTS]) == expected
+
+
+def test_an_effort_that_nobody_knows_is_refused_where_it_would_pass_for_the_greatest(tmp_path):
+    assert "`slight`; give one of low, high, max" in refusal(write_model(tmp_path, FAMILIES["glm-5.3"][0]), {"messages": [ASK], "reasoning_effort": "slight"})
+
+
+def test_the_switch_works_where_a_template_has_only_efforts(tmp_path):
+    inkling = (Path(__file__).parents[1] / "crates/chat/tests/fixtures/templates/inkling2.jinja").read_text()
+    for name, template in [("inkling", inkling), ("mistral", FAMILIES["mistral-medium-3.5"][0])]:
+        model = write_model(tmp_path / name, template)
+        wishes = [{"enable_thinking": False, "reasoning_effort": "high"}, {"thinking": False}, {"enable_thinking": True}]
+        expected = [spell(theirs(model, [ASK], reasoning_effort=effort)) for effort in ["none", "none", "high"]]
+        assert shown(model, [{"messages": [ASK], "chat_template_kwargs": wish} for wish in wishes]) == expected

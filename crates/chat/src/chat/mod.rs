@@ -206,7 +206,7 @@ impl Chat {
         let renderer = Renderer {
             chat: shown,
             template,
-            variables: effort::fitted_variables(shown, template),
+            variables: effort::fitted_variables(shown, template)?,
             thoughts,
             calls: calls.as_ref().or(of_harmony.as_ref()),
             stem: layout::stem_of_marks(shown),

@@ -123,10 +123,6 @@ impl ThoughtFormat {
                 atem::keep_turns_open(&mut variables["messages"]);
                 ("reasoning_strength", variables.get("reasoning_effort").cloned())
             }
-            ThoughtFormat::Inkling => (
-                "reasoning_effort",
-                variables.get("enable_thinking").filter(|&it| it == false).map(|_| "none".into()),
-            ),
             _ => return,
         };
         if let Some(value) = value {
