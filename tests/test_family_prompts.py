@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from harness import Swarm, reference
 from talker import CONTROL_TOKENS, write_talker
 from test_prompts import ASK, TOOLS, call, ours, result, said, spell, theirs
 
@@ -96,3 +97,30 @@ def test_the_switch_works_where_a_template_has_only_efforts(tmp_path):
         wishes = [{"enable_thinking": False, "reasoning_effort": "high"}, {"thinking": False}, {"enable_thinking": True}]
         expected = [spell(theirs(model, [ASK], reasoning_effort=effort)) for effort in ["none", "none", "high"]]
         assert shown(model, [{"messages": [ASK], "chat_template_kwargs": wish} for wish in wishes]) == expected
+
+
+# Muse Glimmer writes the effort and the tools after every system message, and a first one of its own only if there is none.
+MUSE = """\
+{%- macro system(text) %}[system]{{ text }}{{ ' Reasoning strength: ' ~ reasoning_strength | default('high') ~ '.' if 'Reasoning strength' not in text }}
+  {{- tools | tojson if tools }}<|end|>{% endmacro %}
+{{- system('You are helpful.') if 'system' not in messages | map(attribute='role') | list }}
+{%- for m in messages %}{{ ' to=self<|message|>' ~ m.reasoning_content if m.reasoning_content }}
+  {{- system(m.content) if m.role == 'system' else '[' ~ m.role ~ ']' ~ m.content ~ '<|end|>' }}{% endfor %}"""
+
+
+@pytest.mark.parametrize("tools", [{}, {"tools": TOOLS}])
+@pytest.mark.parametrize("opening", [[], [said("system", "Rule.")]])
+def test_a_late_system_message_adds_only_itself_to_muse_s_prompt(tmp_path, opening, tools):
+    model, earlier = write_model(tmp_path, MUSE), [*opening, ASK, said("assistant", "Yes.")]
+    expected = theirs(model, [*earlier, said("user", "Be brief."), ASK], **tools)
+    assert shown(model, [{"messages": [*earlier, said("system", "Be brief."), ASK], **tools}]) == [spell(expected)]
+
+
+def test_muse_is_told_of_a_change_of_effort_in_its_own_words_and_last(tmp_path):
+    model, earlier = write_model(tmp_path, MUSE), [said("system", "Rule."), ASK, said("assistant", "Yes.")]
+    change = {"type": "configuration_update", "reasoning": {"effort": "low"}}
+    expected = theirs(model, [*earlier, said("user", "Reasoning strength: low."), ASK])
+    with Swarm(model) as swarm:
+        swarm.serve("0..8")
+        response = swarm.gateway().openai.responses.create(model="model", input=[*earlier, change, ASK], max_output_tokens=16, temperature=0, store=False)
+    assert response.digest == reference(expected, 16, model)["digest"]

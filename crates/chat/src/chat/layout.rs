@@ -6,7 +6,7 @@
 
 use super::call_format::Support;
 use super::message::CallShape;
-use super::prefix::{late_systems, without_late_systems};
+use super::prefix::{disturbs, late_systems, without_late_systems};
 use super::{
     CallFormat, Chat, ChatMessage, ChatTemplate, Nesting, ThoughtFormat, Tool, harmony, plainer,
     template_variables, typescript,
@@ -79,7 +79,9 @@ impl Renderer<'_> {
             is_harmony.then(|| plainer::with_turns_joined(messages, |turn| !turn.tool_calls.is_empty()));
         let (messages, tools) = (joined.as_deref().unwrap_or(messages), &self.chat.tools);
         let support = self.calls.map(|calls| calls.support);
+        let is_disturbed = late_systems(messages).next().is_some() && disturbs(self, messages[0].is_system());
         let first = Layout {
+            system: if is_disturbed { System::NoneLate } else { System::AsGiven },
             describes_tools: matches!(support, Some(Support::None | Support::History(_))),
             spells_out: support == Some(Support::None),
             has_preambles_apart: is_harmony,
@@ -112,7 +114,12 @@ impl Renderer<'_> {
             .unwrap_or(outcome)
     }
 
-    /// The same in the first layout, from this one on, that loses nothing.
+    /// The template's own text for `messages` and `tools`, whatever it loses.
+    pub fn render_as_given(&self, messages: &[ChatMessage], tools: &[Tool]) -> Option<String> {
+        self.render_as(&Layout::default(), messages, tools, true).ok()
+    }
+
+    /// The same as [`render`](Self::render) in the first layout, from this one on, that loses nothing.
     fn search(
         &self,
         mut layout: Layout,
@@ -122,7 +129,7 @@ impl Renderer<'_> {
     ) -> Result<String, InputError> {
         let stem = &self.stem;
         let (marked, marked_tools, parts) = mark(messages, tools, stem);
-        let (mut first_refusal, mut has_lost) = (None, false);
+        let (mut first_refusal, mut has_lost, system) = (None, false, layout.system);
         // Each round takes one step of a few that are never taken back.
         loop {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
@@ -149,7 +156,8 @@ impl Renderer<'_> {
             };
             let refusal = first_refusal.get_or_insert(refusal);
             let may_spell_out = has_lost && self.calls.is_some() && !layout.spells_out;
-            let spelt_out = || Layout { spells_out: true, describes_tools: true, ..Layout::default() };
+            let spelt_out =
+                || Layout { system, spells_out: true, describes_tools: true, ..Layout::default() };
             layout = next.or_else(|| may_spell_out.then(spelt_out)).ok_or_else(|| refusal.clone())?;
         }
     }

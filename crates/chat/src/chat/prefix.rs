@@ -1,6 +1,7 @@
 //! Keeps a conversation's prompt a prefix of its next turn's, so that its KV cache serves again.
 
-use super::ChatMessage;
+use super::layout::Renderer;
+use super::{ChatMessage, Tool};
 
 /// Claude Code begins its system prompt with this and some `key=value;` pairs, which differ between conversations.
 const BILLING_LINE: &str = "x-anthropic-billing-header:";
@@ -34,7 +35,28 @@ pub(super) fn late_systems(messages: &[ChatMessage]) -> impl Iterator<Item = usi
     later.filter(|(_, message)| message.is_system()).map(|(index, _)| index)
 }
 
-/// Makes each of those the user's. One that follows a tool's result joins that instead, since many templates drop all
+/// Whether one of those changes the prompt's start, or has the tools or the first effort written again. With Muse Glimmer's template it does
+/// all three. A made-up conversation tells, so that all turns of the real one are laid out alike.
+pub(super) fn disturbs(renderer: &Renderer<'_>, has_first_system: bool) -> bool {
+    let turns = ["system", "user", "assistant", "system", "user"]
+        .into_iter()
+        .zip(0..)
+        .skip((!has_first_system).into());
+    let mut messages =
+        Vec::from_iter(turns.map(|(role, number)| ChatMessage::new(role, format!("zq_{number}"))));
+    let tool = |_| Tool::try_from(serde_json::json!({"name": "zq_tool"})).expect("it has a name");
+    let tools = Vec::from_iter(renderer.chat.tools.first().map(tool));
+    let outline = |messages: &[ChatMessage]| {
+        let text = renderer.render_as_given(messages, &tools)?;
+        let counts = ["zq_tool", renderer.thoughts.effort_label()].map(|it| text.matches(it).count());
+        Some((text.split_once("zq_1")?.0.to_owned(), counts))
+    };
+    let with = outline(&messages);
+    messages.remove(messages.len() - 2);
+    with.zip(outline(&messages)).is_some_and(|(with, without)| with != without)
+}
+
+/// Makes each late system message the user's. One that follows a tool's result joins that instead, since many templates drop all
 /// thoughts before the user's last turn.
 pub(super) fn without_late_systems(messages: Vec<ChatMessage>) -> Vec<ChatMessage> {
     let mut kept: Vec<ChatMessage> = Vec::new();

@@ -90,6 +90,13 @@ impl ChatTemplate {
     pub fn has_thoughts(&self) -> bool {
         ThoughtFormat::of_template(self) != ThoughtFormat::None
     }
+
+    /// What the model is told where a conversation changes its effort. The template would write that at the prompt's start.
+    pub fn change_of_effort(&self, effort: &str) -> ChatMessage {
+        let thoughts = ThoughtFormat::of_template(self);
+        let end = if thoughts == ThoughtFormat::Atem { "." } else { "" };
+        ChatMessage::new("system", format!("{} {effort}{end}", thoughts.effort_label()))
+    }
 }
 
 impl ThoughtFormat {
@@ -105,6 +112,11 @@ impl ThoughtFormat {
         }
         let tags = ThoughtTags::ALL.into_iter().find(|tags| template.source.contains(tags.close()));
         tags.map_or(ThoughtFormat::None, ThoughtFormat::Tags)
+    }
+
+    /// What stands before an effort. Models that have no words of their own get gpt-oss's.
+    pub fn effort_label(self) -> &'static str {
+        if self == ThoughtFormat::Atem { "Reasoning strength:" } else { "Reasoning:" }
     }
 
     /// Whether a turn is a series of messages, each with a header.

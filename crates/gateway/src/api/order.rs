@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_chat::{AnswerFormat, Chat, ChatMessage};
+use relay_chat::{AnswerFormat, Chat};
 use relay_model::{InputError, Interventions, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -234,11 +234,6 @@ pub fn set_effort(chat: &mut Chat, effort: Option<String>) {
     if let Some(effort) = effort.filter(|effort| !effort.is_empty()) {
         chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
     }
-}
-
-/// What the model is told where a conversation changes its effort. A template would write that at the prompt's start.
-pub fn change_of_effort(effort: &str) -> ChatMessage {
-    ChatMessage::new("system", format!("Reasoning: {effort}"))
 }
 
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.

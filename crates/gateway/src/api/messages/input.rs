@@ -1,6 +1,7 @@
 //! From a request for a message to a conversation.
 
-use relay_chat::{Chat, ChatMessage, ResponseFormat, ToolCall, ToolChoice};
+use relay_chat::{Chat, ChatMessage, ChatModel, ResponseFormat, ToolCall, ToolChoice};
+use relay_model::Model;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -120,7 +121,7 @@ impl Content {
     }
 }
 
-pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
+pub fn read_chat(fields: &mut Fields, model: &Model) -> Result<Chat, ApiError> {
     let mut chat = order::chat_settings(fields)?;
     for (field, key) in UNREAD_KEYS {
         let mut objects = fields.peek(field).and_then(Value::as_array).into_iter().flatten();
@@ -149,7 +150,9 @@ pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
             None if chat.messages.iter().all(|it| it.role != "assistant") => {
                 order::set_effort(&mut chat, effort.clone())
             }
-            earlier if earlier != effort => chat.messages.push(order::change_of_effort(wanted)),
+            earlier if earlier != effort => {
+                chat.messages.push(model.chat_template().change_of_effort(wanted))
+            }
             _ => {}
         }
     }

@@ -23,7 +23,7 @@ const SIGNATURE: &str = "unsigned";
 
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
-        let chat = read_chat(fields)?;
+        let chat = read_chat(fields, &served.model)?;
         order::chat_prompt(fields, &served.model, (&chat, "messages"))
     })
     .await?;
@@ -46,7 +46,7 @@ impl Reply for Message {
     const ENVELOPE: fn(&ApiError) -> Value = ApiError::anthropic_envelope;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
-        let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
+        let (chat, limit) = (read_chat(fields, &served.model)?, (fields.take("max_tokens")?, "max_tokens"));
         let stops = order::stops(fields, "stop_sequences")?;
         let mut order = Order { stops, ..order::for_chat(fields, served, (&chat, "messages"), limit)? };
         // A budget that cannot be overspent leaves the picking to the last peer, which is faster. A negative one is none.

@@ -1,6 +1,7 @@
 //! From a request for a response to a conversation.
 
-use relay_chat::{Chat, ChatMessage, ResponseFormat, ToolCall, ToolChoice};
+use relay_chat::{Chat, ChatMessage, ChatModel, ResponseFormat, ToolCall, ToolChoice};
+use relay_model::Model;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -9,7 +10,7 @@ use crate::api::fields::is_empty;
 use crate::api::{Fields, custom_tool, order};
 use crate::error::ApiError;
 
-pub fn read_chat(fields: &mut Fields) -> Result<(Chat, Origins), ApiError> {
+pub fn read_chat(fields: &mut Fields, model: &Model) -> Result<(Chat, Origins), ApiError> {
     let instructions = fields.take::<String>("instructions")?;
     let mut messages = Vec::from_iter(instructions.map(|text| ChatMessage::new("system", text)));
     let mut tools = Tools::default();
@@ -29,6 +30,10 @@ pub fn read_chat(fields: &mut Fields) -> Result<(Chat, Origins), ApiError> {
                 let result = ChatMessage::new("tool", found.unwrap_or_else(|| "No tool was found.".into()));
                 messages
                     .push(ChatMessage { tool_call_id: item["call_id"].as_str().map(Into::into), ..result });
+            }
+            "configuration_update" => {
+                let effort = item["reasoning"]["effort"].as_str();
+                messages.extend(effort.map(|effort| model.chat_template().change_of_effort(effort)));
             }
             _ => add_item(&mut messages, item).map_err(|problem| ApiError::bad_field("input", problem))?,
         }
@@ -95,9 +100,6 @@ fn add_item(messages: &mut Vec<ChatMessage>, item: Value) -> Result<(), serde_js
                     messages.push(ChatMessage { tool_calls: vec![call], ..ChatMessage::new("assistant", "") })
                 }
             }
-        }
-        "configuration_update" => {
-            messages.extend(item["reasoning"]["effort"].as_str().map(order::change_of_effort))
         }
         // What one of Codex's agents tells another.
         "agent_message" => {

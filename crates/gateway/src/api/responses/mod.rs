@@ -117,7 +117,7 @@ impl Reply for ResponseObject {
             fixed[name] = value.clone();
         }
         relay_chat::drop_kept_text(&mut fixed);
-        let (chat, mut origins) = input::read_chat(fields)?;
+        let (chat, mut origins) = input::read_chat(fields, &served.model)?;
         let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();
         let mut order = order::for_chat(fields, served, (&chat, "input"), limit)?;
