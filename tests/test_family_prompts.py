@@ -124,3 +124,18 @@ def test_muse_is_told_of_a_change_of_effort_in_its_own_words_and_last(tmp_path):
         swarm.serve("0..8")
         response = swarm.gateway().openai.responses.create(model="model", input=[*earlier, change, ASK], max_output_tokens=16, temperature=0, store=False)
     assert response.digest == reference(expected, 16, model)["digest"]
+
+
+@pytest.mark.parametrize("name, use", [("swapcase", ".swapcase()"), ("find", ".find('a', 1)"), ("wordwrap", " | wordwrap"), ("joiner", " ~ joiner()()")])
+@pytest.mark.parametrize("place", ["m.content", "call.function"])
+def test_a_template_that_we_cannot_run_is_refused_by_name_and_not_worked_around(tmp_path, name, use, place):
+    uses = {"m.content": f"(m.content{use}) if m.role == 'system' else m.content", "call.function": f"(call.function.name{use}) ~ call.function"}
+    model = write_model(tmp_path, TURNS.replace("{{ " + place, "{{ " + uses[place]))
+    chat = AGENT | {"messages": [said("system", "Rule."), *AGENT["messages"]]}
+    assert theirs(model, **chat) and name in refusal(model, chat)
+
+
+@pytest.mark.parametrize("cut", ["rsplit(' /', 1)[0]", "split(' /')[0]", "partition(' /')[2]"])
+def test_a_message_that_its_template_shortens_keeps_its_role(tmp_path, cut):
+    model, messages = write_model(tmp_path, TURNS.replace("{{ m.content", "{{ m.content." + cut)), [said("system", "Rule. /terse"), said("user", "Hi /think")]
+    assert shown(model, [{"messages": messages}]) == [spell(theirs(model, messages))]

@@ -136,6 +136,13 @@ EXPRESSIONS = [
     "x.b[0] ~ x.b[1] ~ missing ~ none ~ true", "'a' ~ x", "x.b[3] * 2 ~ x.b | first",
     *(f"{value} is {test}" for value in ["none", "'a'", "x", "x.b", "1", "missing"] for test in ["iterable", "sequence"]),
     "blank | trim", "blank.strip()", "blank.lstrip()", "blank.rstrip()", "'xax' | trim('x')", "'xax'.strip('x')",
+    *(f"' a é  a c '.{method}" for method in [
+        "split()", "split(none, 1)", "split('a')", "split(maxsplit=1)", "split(sep=' ', maxsplit=2)", "rsplit()", "rsplit(none, 1)", "rsplit('a', 1)",
+        "partition('a')", "partition('z')", "rpartition('a')", "rpartition('z')", "index('c')", "rindex('a')", "removeprefix(' a')", "removesuffix('c ')",
+        "removesuffix('z')", "ljust(12)", "rjust(12, '*')", "ljust(2)",
+    ]),
+    "''.split()", "''.split('a')", "'-7'.zfill(4)", "\"it's get_2nd\".title()", "x.copy()", "x.b.index(0.5)",
+    "'%s of %d' % ('a', 2)", "'%s' % 'a'", "-7 % 3", "7.5 % 2", "x['é'] | escape", "x['é'] | indent(2)", "'a\\n\\nb' | indent(1, true)",
 ]
 
 

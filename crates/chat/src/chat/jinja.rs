@@ -4,6 +4,7 @@
 use super::json::Json;
 use super::{lists, python};
 use crate::sandbox::Service;
+use minijinja::ErrorKind::{TooManyArguments, UnknownFilter, UnknownTest};
 use minijinja::{Environment, Error, ErrorKind};
 use serde::{Deserialize, Serialize};
 use time::{OffsetDateTime, format_description::parse_strftime_borrowed};
@@ -29,7 +30,10 @@ pub struct Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Text(String),
+    /// The template fails for this conversation, as it would in transformers.
     Objection(String),
+    /// It needs something that our Jinja lacks.
+    Lack(String),
     OutOfFuel,
     TooLong,
 }
@@ -46,7 +50,11 @@ impl Service for Jinja {
             Err(error) if error.kind() == ErrorKind::OutOfFuel => Reply::OutOfFuel,
             Err(error) => {
                 let reason = error.detail().map_or(error.to_string(), Into::into);
-                Reply::Objection(reason.chars().take(LONGEST_OBJECTION).collect())
+                let reason = reason.chars().take(LONGEST_OBJECTION).collect();
+                match error.kind() {
+                    UnknownFilter | UnknownTest | TooManyArguments => Reply::Lack(reason),
+                    _ => Reply::Objection(reason),
+                }
             }
         }
     }
@@ -102,9 +110,15 @@ fn without_generation_tags(source: &str) -> String {
 fn strftime(unix_seconds: u64, format: &str) -> Result<String, Error> {
     let midnight = (unix_seconds - unix_seconds % 86_400) as i64;
     let date = OffsetDateTime::from_unix_timestamp(midnight).map_err(invalid)?;
-    date.format(&parse_strftime_borrowed(format).map_err(invalid)?).map_err(invalid)
+    date.format(&parse_strftime_borrowed(format).map_err(|_| lacking(format!("the date `{format}`")))?)
+        .map_err(invalid)
 }
 
 pub fn invalid(reason: impl ToString) -> Error {
     Error::new(ErrorKind::InvalidOperation, reason.to_string())
+}
+
+/// The error for what Python has, and we do not.
+pub fn lacking(what: impl std::fmt::Display) -> Error {
+    Error::new(UnknownFilter, format!("{what} is not supported"))
 }

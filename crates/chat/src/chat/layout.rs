@@ -270,7 +270,7 @@ pub(super) fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: 
     format!("{:020}", u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
-/// Copies in which each part ends with its mark, and the parts in the order of their marks' numbers.
+/// Copies in which each part has its mark, and the parts in the order of their marks' numbers.
 fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessage>, Vec<Tool>, Vec<Part>) {
     let (mut messages, mut tools, mut parts) = (messages.to_vec(), tools.to_vec(), Vec::new());
     let mut add = |text: &mut String, part| {
@@ -280,6 +280,11 @@ fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessag
     for (index, message) in messages.iter_mut().enumerate() {
         if !message.content.trim().is_empty() || message.role == "tool" {
             add(&mut message.content, Part::Text(index));
+            // A template may cut a switch such as `/think` off an instruction, and all that follows it.
+            if message.is_system() || message.role == "user" {
+                let own = message.content[message.content.len() - stem.len() - MARK_DIGITS..].to_owned();
+                message.content.insert_str(0, &own);
+            }
         }
         if message.role != "tool" {
             message.name.iter_mut().filter(|name| !name.is_empty()).for_each(|name| add(name, Part::Name));

@@ -11,6 +11,7 @@ mod json;
 mod layout;
 mod lists;
 mod message;
+mod methods;
 pub(crate) mod parameter;
 mod parting;
 mod plainer;
@@ -217,10 +218,11 @@ impl Chat {
         if self.must_not_call() {
             earlier.extend(calls.as_ref().and_then(CallFormat::plea_for_words));
         }
-        let (mut text, start) = match begun {
-            Some(begun) => renderer.resume(&earlier, begun)?,
-            None => renderer.open_turn(&earlier)?,
+        let rendered = match begun {
+            Some(begun) => renderer.resume(&earlier, begun),
+            None => renderer.open_turn(&earlier),
         };
+        let (mut text, start) = template.check().and(rendered)?;
         let lacks_names = renderer.lacks_names.get();
         let mut format = AnswerFormat::new(self, thoughts, start, calls);
         format.prompt_lacks_names = lacks_names;

@@ -1,7 +1,8 @@
 //! Has a template's values behave as Python's do, where minijinja's differ. Models were trained on what Python writes.
 
-use super::jinja::invalid;
+use super::jinja::{invalid, lacking};
 use super::json::Json;
+use super::methods::{self, is_space};
 use minijinja::machinery::{self, CodeGenerator, Instruction};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{
@@ -11,13 +12,27 @@ use minijinja::{AutoEscape, Environment, Error, State, filters};
 use std::fmt;
 use std::sync::Arc;
 
-/// The function that stands for the operator. No template can name it.
+/// The functions that stand for these operators. No template can name them.
 const JOIN: &str = "~";
+const REMAINDER: &str = "%";
 
 pub fn imitate(jinja: &mut Environment<'_>) {
     jinja.add_function(JOIN, |left: &Value, right: &Value| text(left) + &text(right));
     jinja.set_formatter(|out, _, value| Ok(out.write_str(&text(value))?));
-    jinja.set_unknown_method_callback(method);
+    jinja.set_unknown_method_callback(methods::call);
+    jinja.add_function(REMAINDER, remainder);
+    for name in ["cycler", "joiner", "lipsum"] {
+        jinja.add_function(name, move |_: Rest<ValueOrKwargs>| {
+            Err::<(), _>(lacking(format!("the function `{name}`")))
+        });
+    }
+    // The library's write other text than Jinja's.
+    for name in ["groupby", "pprint"] {
+        jinja.remove_filter(name);
+    }
+    jinja.add_filter("indent", indent);
+    jinja.add_filter("escape", escape);
+    jinja.add_filter("e", escape);
     jinja.add_filter("tojson", tojson);
     jinja.add_filter("string", |value: &Value| text(value));
     jinja.add_filter("trim", trim);
@@ -30,7 +45,7 @@ pub fn imitate(jinja: &mut Environment<'_>) {
     });
 }
 
-/// The library has no hook for how `~` spells its operands, so that instruction is replaced.
+/// The library has no hook for what `~` and `%` do, so those instructions are replaced.
 pub fn render<'a>(jinja: &'a Environment<'a>, source: &'a str, variables: Value) -> Result<String, Error> {
     let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
     let mut compiler = CodeGenerator::new("template", source);
@@ -40,6 +55,7 @@ pub fn render<'a>(jinja: &'a Environment<'a>, source: &'a str, variables: Value)
         for index in 0.. {
             match code.get_mut(index) {
                 Some(step @ Instruction::StringConcat) => *step = Instruction::CallFunction(JOIN, Some(2)),
+                Some(step @ Instruction::Rem) => *step = Instruction::CallFunction(REMAINDER, Some(2)),
                 Some(_) => {}
                 None => break,
             }
@@ -104,21 +120,32 @@ pub fn text(value: &Value) -> String {
     }
 }
 
-fn is_space(letter: char) -> bool {
-    letter.is_whitespace() || ('\x1c'..='\x1f').contains(&letter)
-}
-
 fn trim(value: &Value, letters: Option<&str>) -> String {
     text(value).trim_matches(|it| letters.map_or(is_space(it), |letters| letters.contains(it))).into()
 }
 
-fn method(state: &mut State<'_, '_>, value: &Value, name: &str, args: &[Value]) -> Result<Value, Error> {
-    match (value.as_str(), name, args) {
-        (Some(text), "strip", []) => Ok(text.trim_matches(is_space).into()),
-        (Some(text), "lstrip", []) => Ok(text.trim_start_matches(is_space).into()),
-        (Some(text), "rstrip", []) => Ok(text.trim_end_matches(is_space).into()),
-        _ => minijinja_contrib::pycompat::unknown_method_callback(state, value, name, args),
+/// The string's `%`, or the number's.
+fn remainder(state: &mut State<'_, '_>, left: &Value, right: &Value) -> Result<Value, Error> {
+    if left.kind() != ValueKind::String {
+        let operands = Value::from_pairs([("left", left.clone()), ("right", right.clone())]);
+        return state.env().compile_expression("left % right")?.eval(operands);
     }
+    let values = if right.is_tuple() { right.try_iter()?.collect() } else { vec![right.clone()] };
+    state
+        .apply_filter("format", &[vec![left.clone()], values].concat())
+        .map_err(|_| lacking("`%` with this format"))
+}
+
+/// Jinja keeps a last line break.
+fn indent(state: &mut State<'_, '_>, value: &Value, args: Rest<ValueOrKwargs>) -> Result<Value, Error> {
+    let (lines, args) = (Value::from(text(value) + "\n"), args.into_values());
+    let (width, first, blank, options) = from_args(&args)?;
+    filters::indent(StringInput::new(state, &lines)?, width, first, blank, options)
+}
+
+fn escape(value: &Value) -> String {
+    let entities = [('&', "&amp;"), ('<', "&lt;"), ('>', "&gt;"), ('"', "&#34;"), ('\'', "&#39;")];
+    entities.into_iter().fold(text(value), |text, (letter, entity)| text.replace(letter, entity))
 }
 
 fn join(

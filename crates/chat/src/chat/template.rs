@@ -45,6 +45,8 @@ pub struct ChatTemplate {
     cpu_spent: Cell<Duration>,
     /// Why a rendering had no process. All later ones fail too, or a probe's failure would pass for the template's answer.
     no_process: OnceCell<String>,
+    /// What a rendering needed and our Jinja lacks. That must not pass for the template's answer either.
+    lack: OnceCell<String>,
     pub(super) is_hurried: bool,
     /// A rendering has failed that would have had more time if there were no hurry.
     pub(super) was_cut_short: Cell<bool>,
@@ -66,9 +68,15 @@ impl ChatTemplate {
             end_tokens,
             cpu_spent: Cell::default(),
             no_process: OnceCell::new(),
+            lack: OnceCell::new(),
             is_hurried: false,
             was_cut_short: Cell::new(false),
         }
+    }
+
+    /// Fails once any rendering has needed what our Jinja lacks.
+    pub(super) fn check(&self) -> Result<(), InputError> {
+        self.lack.get().map_or(Ok(()), |lack| Err(cannot_run(lack)))
     }
 
     /// The text for these `variables` at `unix_seconds`. Their calls are in this `shape`.
@@ -78,6 +86,7 @@ impl ChatTemplate {
         shape: CallShape,
         unix_seconds: u64,
     ) -> Result<String, InputError> {
+        self.check()?;
         variables.insert("bos_token".into(), self.bos_token.as_str().into());
         variables.insert("eos_token".into(), self.eos_token.as_str().into());
         variables.entry("documents").or_insert(Value::Null);
@@ -101,6 +110,7 @@ impl ChatTemplate {
         let reason = match reply {
             Ok(Reply::Text(text)) => return Ok(text),
             Ok(Reply::Objection(reason)) => return Err(InputError::Chat { reason }),
+            Ok(Reply::Lack(lack)) => return Err(cannot_run(self.lack.get_or_init(|| lack))),
             Err(Failure::CannotStart(reason)) => {
                 return Err(InputError::NoProcess { reason: self.no_process.get_or_init(|| reason).clone() });
             }
@@ -129,6 +139,10 @@ impl ChatTemplate {
         }
         Ok(reply)
     }
+}
+
+fn cannot_run(lack: &str) -> InputError {
+    InputError::Chat { reason: format!("its template cannot be run here: {lack}") }
 }
 
 #[cfg(test)]
