@@ -15,7 +15,7 @@ from talker import CALL, CONTROL_TOKENS, write_talker
 from tokenizers import AddedToken, Tokenizer, normalizers, pre_tokenizers
 from tokenizers.models import BPE, Unigram
 from tokenizers.trainers import BpeTrainer
-from transformers import PreTrainedTokenizerFast
+from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 TEMPLATE = """\
 {{ bos_token }}
@@ -271,6 +271,30 @@ def test_such_a_result_is_cut_like_any_text_and_forges_no_token_that_the_templat
     full.save(str(model / "tokenizer.json"))
     opening, table, end = map(full.token_to_id, ["<tool>", "<table>", "<|end|>"])
     assert ours(model, [{"messages": [said("tool", text + "<table>")]}]) == [[opening, *plain.encode(text).ids, table, end]]
+
+
+@pytest.mark.parametrize("kind, settings", [
+    *itertools.product(["prepend", "first", "never"], [{}, {"legacy": True}, {"legacy": False}, {"legacy": True, "add_prefix_space": False}]),
+    *(("bytes", {"tokenizer_class": name, "add_prefix_space": True}) for name in ["GPT2Tokenizer", "LlamaTokenizer", "PreTrainedTokenizerFast"]),
+    ("prepend", {"tokenizer_class": "CodeLlamaTokenizer"}),
+    ("prepend", {"tokenizer_class": "PreTrainedTokenizerFast", "legacy": False}),
+    ("prepend", {"model_type": "mistral", "legacy": False}),
+], ids=str)
+def test_a_tokenizer_adds_the_spaces_that_its_settings_ask_for(tmp_path, kind, settings):
+    tokenizer = Tokenizer(BPE({letter: id for id, letter in enumerate("▁Ġab")}, []))
+    if kind == "prepend":
+        tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    elif kind == "bytes":
+        tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    else:
+        tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(prepend_scheme=kind, split=False)
+    tokenizer.add_special_tokens(["<|start|>", "<|end|>"])
+    model = write_model(tmp_path, "{% for m in messages %}{{ m.content }}<|end|>{% endfor %}")
+    tokenizer.save(str(model / "tokenizer.json"))
+    for name, more in [("config", {"model_type": settings.get("model_type", "llama")}), ("tokenizer_config", {"tokenizer_class": "LlamaTokenizerFast"} | settings)]:
+        (model / f"{name}.json").write_text(json.dumps(json.loads((model / f"{name}.json").read_text()) | more))
+    messages = [said("user", "a b"), said("assistant", "b")]
+    assert ours(model, [{"messages": messages}]) == [AutoTokenizer.from_pretrained(model).apply_chat_template(messages, return_dict=False)]
 
 
 def test_kimi_is_given_its_tools_as_typescript(tmp_path):

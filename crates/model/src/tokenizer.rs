@@ -123,7 +123,7 @@ fn is_whole(template: &Value) -> bool {
 }
 
 /// All that lie in `json`, however deep: steps may be sequences of steps.
-fn objects(json: &Value) -> Vec<&Value> {
+pub fn objects(json: &Value) -> Vec<&Value> {
     match json {
         Value::Object(fields) => fields.values().flat_map(objects).chain([json]).collect(),
         Value::Array(items) => items.iter().flat_map(objects).collect(),

@@ -89,8 +89,13 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
         end_tokens: BTreeSet::from_iter(ends.concat()).into_iter().collect(),
         text: TextSettings {
             sampling: recommended::in_generation_config(for_sampling),
-            ..hugging_face_text::read(folder, vocabulary, inner.is_some())?
-                .or_template(family.usual_template())
+            ..hugging_face_text::read(
+                folder,
+                whole["model_type"].as_str().unwrap_or_default(),
+                vocabulary,
+                inner.is_some(),
+            )?
+            .or_template(family.usual_template())
         },
         tensors,
     })

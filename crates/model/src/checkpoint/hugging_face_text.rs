@@ -3,7 +3,7 @@
 
 use super::files::Folder;
 use super::hugging_face::json_file;
-use super::tiktoken;
+use super::{spacing, tiktoken};
 use crate::family::unsupported;
 use crate::text::{TextSettings, either_template};
 use crate::tokenizer::with_first_token;
@@ -26,9 +26,15 @@ struct Added {
 }
 
 /// A folder that `has_processor`, for pictures, may have its template among that one's files.
-pub fn read(folder: &Folder, vocabulary: usize, has_processor: bool) -> Result<TextSettings, String> {
+pub fn read(
+    folder: &Folder,
+    model_type: &str,
+    vocabulary: usize,
+    has_processor: bool,
+) -> Result<TextSettings, String> {
     let mut config = fields(folder, "tokenizer_config.json")?;
-    let mut tokenizer = folder.text("tokenizer.json")?;
+    let as_configured = |written| spacing::as_configured(written, &config, model_type);
+    let mut tokenizer = folder.text("tokenizer.json")?.map(as_configured).transpose()?;
     // A vocabulary of 256 needs none: it is bytes, as `relay export` writes it.
     if tokenizer.is_none() && vocabulary != 256 {
         let ranks = folder.text(tiktoken::FILE)?.ok_or("it has no tokenizer.json")?;

@@ -30,6 +30,7 @@ mod quantisation;
 mod rate_limit;
 mod scan;
 mod shelf;
+mod spacing;
 mod spare;
 mod store;
 mod tiktoken;
