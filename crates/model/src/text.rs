@@ -145,6 +145,8 @@ pub struct Vocabulary {
     spellings: Vec<Spelling>,
     /// What it puts before every text.
     opening: Vec<u32>,
+    /// How many tokens it puts after every text.
+    closing: usize,
     /// Whether it also puts a space there, as SentencePiece does.
     adds_space: bool,
     /// Its added tokens in the order of their ids, each with whether it is special.
@@ -246,6 +248,14 @@ impl Text {
         self.tokenizer.as_ref().map_or(&[], |(_, vocabulary)| &vocabulary.opening)
     }
 
+    /// Cuts the `tokens` of a whole text to at `most` so many. Those that the tokenizer has put after it stay.
+    pub fn cut(&self, tokens: &mut Vec<u32>, most: usize) {
+        let closing = self.tokenizer.as_ref().map_or(0, |(_, vocabulary)| vocabulary.closing).min(most);
+        if tokens.len() > most {
+            tokens.drain(most - closing..tokens.len() - closing);
+        }
+    }
+
     pub(crate) fn decode(&self, tokens: &[u32], with_controls: bool) -> Vec<u8> {
         let adds_space = self.tokenizer.as_ref().is_some_and(|(_, vocabulary)| vocabulary.adds_space);
         let mut bytes = tokens.iter().flat_map(|&token| self.spell(token, with_controls)).peekable();
@@ -328,11 +338,12 @@ pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), toke
     let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
     let count = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
     let opening = whole.get_ids().iter().copied().take(count).collect();
+    let closing = whole.len().saturating_sub(count + 1);
     let steps = serde_json::to_string(&(tokenizer.get_normalizer(), tokenizer.get_pre_tokenizer()))?;
     let spacers = [r#""prepend":"▁""#, r#""▁","prepend_scheme":"first""#, r#""▁","prepend_scheme":"always""#];
     let adds_space = spacers.iter().any(|step| steps.contains(step));
     let added = BTreeMap::from_iter(added).into_values().map(|it| (it.content, it.special)).collect();
-    Ok((tokenizer, Vocabulary { spellings, opening, adds_space, added }))
+    Ok((tokenizer, Vocabulary { spellings, opening, closing, adds_space, added }))
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.

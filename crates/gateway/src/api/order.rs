@@ -70,7 +70,12 @@ impl Prompt {
     ) -> Result<Vec<u32>, ApiError> {
         let mut ids = match self {
             Prompt::Text(text) => {
-                model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?
+                let mut ids =
+                    model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?;
+                if add_start {
+                    model.text().cut(&mut ids, most as usize);
+                }
+                ids
             }
             Prompt::Ids(ids) => ids,
         };
