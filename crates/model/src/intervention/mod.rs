@@ -123,6 +123,11 @@ impl Intervention {
         let Intervention { block, positions, vector, .. } = self;
         Err(if *block >= model.blocks {
             format!("there is no block {block}; the model has blocks 0..{}", model.blocks)
+        } else if *block + 1 == model.blocks && model.input(*block).floats > model.width {
+            // Its output would be changed after the merge, which in Qwen4 is also the final norm.
+            format!(
+                "block {block} merges this model's residual streams, and so takes no intervention; use an earlier block"
+            )
         } else if vector.len() != model.width {
             format!("a vector has {} numbers; give {}, the model's width", vector.len(), model.width)
         } else if !vector.iter().all(|value| value.is_finite()) {

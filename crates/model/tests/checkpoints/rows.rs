@@ -95,3 +95,17 @@ fn a_volunteer_reads_the_table_from_the_part_that_it_fetched() {
         .unwrap();
     assert_eq!(rows, reference.activations(&tokens(), 2));
 }
+
+#[test]
+fn the_block_that_merges_a_model_s_streams_takes_no_intervention() {
+    for (family, merges) in [("qwen4", true), ("deepseek-v4", true), ("inkling2", true), ("glm-5.2", false)] {
+        let dir = crate::copy_of(family);
+        let info = crate::open(dir.path()).info().clone();
+        let refusal = |block: u16| {
+            let items = serde_json::json!([{"block": block, "add": vec![1.0; info.width]}]);
+            relay_model::Interventions::read(serde_json::from_value(items).unwrap(), &info, 1).err()
+        };
+        assert_eq!(refusal(info.blocks - 2), None);
+        assert_eq!(refusal(info.blocks - 1).is_some_and(|it| it.to_string().contains("merges")), merges);
+    }
+}
