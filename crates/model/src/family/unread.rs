@@ -15,7 +15,7 @@ const INERT_FIELDS: &[&str] = &[
     "shared_expert_intermediate_size", "num_mtp_layers", "experts_per_token", "initial_context_length",
     "max_window_layers", "original_max_position_embeddings", "rope.original_max_position_embeddings",
     // Blocks for speculative decoding, which are not run.
-    "use_mtp", "num_mtp_modules", "mtp_*",
+    "use_mtp", "num_mtp_modules", "mtp_*", "dspark_*",
     // Training.
     "initializer_range", "*dropout", "*_pdrop", "router_aux_loss_coef", "router_jitter_noise", "aux_loss_alpha", "seq_aux",
     "gradient_checkpointing", "rope.finetuned",

@@ -201,3 +201,12 @@ fn a_folder_that_mlx_has_converted_is_refused_by_that_name() {
     configure(dir.path(), "quantization", json!({"group_size": 64, "bits": 4}));
     assert_refused(dir.path(), "is MLX's");
 }
+
+#[test]
+fn the_settings_of_deepseek_s_own_drafter_change_nothing() {
+    let dir = crate::copy_of("deepseek-v4-fp4");
+    let id = open(dir.path()).info().id;
+    configure(dir.path(), "dspark_block_size", 5);
+    configure(dir.path(), "dspark_target_layer_ids", json!([0, 1, 2]));
+    assert_eq!(open(dir.path()).info().id, id);
+}
