@@ -92,13 +92,19 @@ impl ModelInfo {
         inner.map(|&row| size(row)).fold(size(RowShape::plain(self.width)), usize::max)
     }
 
-    /// Checks that the model can follow `prompt` with `max_tokens` more.
+    /// Checks that a session can follow `prompt` with `max_tokens` more. A session of one token needs no room for it, since that is how a
+    /// text is scored or embedded.
     pub fn check_prompt(&self, prompt: &[u32], max_tokens: u32) -> Result<(), InputError> {
+        if max_tokens == 0 && !prompt.is_empty() {
+            return Err(InputError::NoTokensAsked);
+        }
+        self.check_room(prompt, if max_tokens == 1 { 0 } else { max_tokens })
+    }
+
+    /// Checks that the model can read `prompt`, and that its context has room for `max_tokens` more, which may be none.
+    pub fn check_room(&self, prompt: &[u32], max_tokens: u32) -> Result<(), InputError> {
         if prompt.is_empty() {
             return Err(InputError::EmptyPrompt);
-        }
-        if max_tokens == 0 {
-            return Err(InputError::NoTokensAsked);
         }
         if prompt.len() as u64 + u64::from(max_tokens) > u64::from(self.context) {
             return Err(InputError::TooLong { prompt: prompt.len(), max_tokens, context: self.context });

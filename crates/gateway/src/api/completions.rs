@@ -45,9 +45,9 @@ impl Reply for Completion {
         }
         let logprobs = fields.within("logprobs", 0..=order::MOST_LOGPROBS)?;
         // Scoring a prompt is work enough, with no token to follow.
-        let limit = max_tokens.max((echo && logprobs.is_some()).into());
+        let check = if echo && logprobs.is_some() { order::check_room } else { order::check_length };
         for prompt in &prompts {
-            order::check_length(&served.model, (prompt, "prompt"), (limit, limit_field))?;
+            check(&served.model, (prompt, "prompt"), (max_tokens, limit_field))?;
         }
         let response_format = fields.take("response_format")?.unwrap_or(ResponseFormat::Text);
         let form = Chat { response_format, ..Chat::default() };

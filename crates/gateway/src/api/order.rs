@@ -80,7 +80,7 @@ impl Prompt {
             Prompt::Ids(ids) => ids,
         };
         ids.truncate(most as usize);
-        check_length(model, (&ids, field), (1, field))?;
+        check_room(model, (&ids, field), (0, field))?;
         Ok(ids)
     }
 }
@@ -151,8 +151,13 @@ pub fn lifts_limit(fields: &Fields) -> bool {
 
 /// Checks a prompt, and the number of tokens that may follow it.
 pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
-    model.info().check_prompt(prompt.0, limit.0).map_err(|error| match error {
-        InputError::NoTokensAsked => ApiError::bad_field(limit.1, error),
+    check_room(model, prompt, (limit.0.max(1), limit.1))?;
+    if limit.0 == 0 { Err(ApiError::bad_field(limit.1, InputError::NoTokensAsked)) } else { Ok(()) }
+}
+
+/// The same where no token need follow.
+pub fn check_room(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
+    model.info().check_room(prompt.0, limit.0).map_err(|error| match error {
         InputError::TooLong { prompt: length, context, .. } => {
             let field = if length < context as usize { limit.1 } else { prompt.1 };
             // Agents look for this code, and shorten their conversation when they see it.

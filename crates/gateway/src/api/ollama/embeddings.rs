@@ -47,10 +47,5 @@ fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Result<Ve
     if fields.peek(field).is_none_or(is_empty) {
         return fields.take::<Value>(field).map(|_| Vec::new());
     }
-    order::prompts_cut_to(
-        fields,
-        field,
-        model,
-        if is_cut_to_fit { model.info().context - 1 } else { u32::MAX },
-    )
+    order::prompts_cut_to(fields, field, model, if is_cut_to_fit { model.info().context } else { u32::MAX })
 }
