@@ -139,3 +139,10 @@ def test_a_template_that_we_cannot_run_is_refused_by_name_and_not_worked_around(
 def test_a_message_that_its_template_shortens_keeps_its_role(tmp_path, cut):
     model, messages = write_model(tmp_path, TURNS.replace("{{ m.content", "{{ m.content." + cut)), [said("system", "Rule. /terse"), said("user", "Hi /think")]
     assert shown(model, [{"messages": messages}]) == [spell(theirs(model, messages))]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/chat-deepseek-v4-is-not-told-its-effort.md")
+def test_deepseek_v4_from_a_folder_is_told_of_its_greatest_effort(tmp_path):
+    model = write_model(tmp_path, (Path(__file__).parents[1] / "crates/model/src/family/deepseek_v4.jinja").read_text())
+    low, greatest = shown(model, [{"messages": [ASK], "reasoning_effort": effort} for effort in ["low", "max"]])
+    assert low != greatest

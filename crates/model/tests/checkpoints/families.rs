@@ -99,6 +99,14 @@ fn a_quantised_deepseek_v4_gives_the_logits_of_transformers_at_every_position() 
     expect_logits(&case, |_| false);
 }
 
+// Known issue: journal/bugs/checkpoints-a-gguf-file-lacks-its-window.md
+#[test]
+#[should_panic(expected = "at 24 of")]
+fn a_converted_mistral_with_a_window_of_its_own_gives_the_logits_of_its_folder() {
+    let case = cases().into_iter().find(|case| case.path.ends_with("mistral/folder")).unwrap();
+    expect_logits(&Case { path: case.path.with_file_name("model-00001-of-00002.gguf"), ..case }, |_| false);
+}
+
 /// Each block, with the length of the rows that it takes.
 fn blocks(model: &Model) -> impl Iterator<Item = (Block, usize)> {
     (0..model.info().blocks).map(|index| (model.load_block(index).unwrap(), model.info().input(index).len()))
