@@ -197,6 +197,7 @@ Read these first, in this order.
 | [audit](audit.md) | the promises, checked from outside |
 | [promises](promises.md) | how often each promise to sessions was tried and broken at the defaults, `busy` and `capacity` too |
 | [new-families-under-faults](new-families-under-faults.md) | the recurrent cache and the newest families, tried with faults and with other settings |
+| [stray-logits](stray-logits.md) | why some random models lie further from transformers: near ties, and values of 8 bits |
 | [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |

@@ -49,7 +49,7 @@ attention without the other roundings, were not run at that length. Over the 135
 
 No trained model with heads of 128, latent attention, windows or sinks could be had. On the tests' random weights, where attention makes most of the output, the error of a logit
 grew from 0.0016 to 0.0066 (gpt-oss), from 0.0008 to 0.0046 (Kimi) and from 0.009 to 0.045 (a Llama of two blocks), as root mean squares. Those tests' tolerances rose for quantised models alone.
-In the tiny DeepSeek V4, about one position in 50 moves ten times as far as the others. That begins in the block whose indexer chooses six pools, so near ties may be the cause. That is [not shown](bugs/deepseek-v4-a-logit-strays-in-integers.md).
+In the tiny DeepSeek V4, about one position in 50 moves ten times as far as the others. That begins in the block whose indexer chooses six pools, and near ties are [the cause](stray-logits.md).
 
 ## Speed on an H200
 
