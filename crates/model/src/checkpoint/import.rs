@@ -2,6 +2,7 @@
 
 use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
+use super::holes::Rows;
 use super::manifest::{Listing, Manifest};
 use super::names::{EXPERT, FUSED, SHARD, block_prefix, stored_names};
 use super::quantisation::Quantisation;
@@ -343,10 +344,21 @@ impl Tensors {
                 "`{name}` is {found:?} of {found_kind}, where its settings make it {shape:?} of {kind}"
             ));
         }
+        // Nothing else tells such a copy from its original, whose norms lack the 1 that they are used with.
+        if self.dialect == Dialect::HuggingFace
+            && matches!((&stored.shape[..], shape), ([_, (2..), 1], [_, _]))
+        {
+            return Err(format!(
+                "`{name}` is {:?}, as MLX saves a convolution, and MLX changes other weights too; use the publisher's folder or a \
+                 GGUF file",
+                stored.shape
+            ));
+        }
         if stored.offset.saturating_add(bytes as u64) > stored.file.length() {
             return Err(format!("it is cut short, before the end of `{name}`; download it again"));
         }
-        Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64 })
+        let rows = Rows::of(name, shape, bytes).map(Arc::new);
+        Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64, rows })
     }
 }
 
