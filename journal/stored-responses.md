@@ -67,6 +67,21 @@ A deletion waits for its sweep if its key has up to 16 MiB. Otherwise one sweep 
 A writer compares each chunk that it finds with what it would write, so a new response never rests on a damaged one. A response that cannot be read might need any chunk,
 and so stops its key's sweeps until it is restored, deleted or expires.
 
+## Second copies
+
+Sharing made one flipped bit fail every response that had that text, and an unreadable response kept all of its key's deleted text on the disk. Only the last option was built.
+
+| option | for | against |
+| --- | --- | --- |
+| parity over groups of chunks | a tenth more disk | a deletion must rewrite its groups, which fails on a full disk, and until then the deleted text can be computed from them |
+| a code that corrects bits within each file | no more files | a disk loses whole blocks, and a chunk is one block |
+| a copy only of chunks that are shared | spares a text that shares nothing | nearly all of a conversation is shared. One bit still loses a response, and still stops the sweeps |
+| both copies in one file | one sync | a file that is lost or cut short takes both |
+| **every file twice** | any one file may be lost, but for the one whose absence means "deleted". Deleting still only unlinks | twice the disk and the syncs |
+
+The copies do not count against a key's room, so that a key which was half full before the upgrade is not refused after it. The figures above are without them.
+A read does not mend: it holds no lock, and could bring back a chunk that a sweep has just removed. The daily pass does, under the writers' lock.
+
 ## Expiry
 
 The date may be wrong, so the 30 days must also have passed on a monotonic clock. Time counts while a gateway runs, and on Linux also between two gateways if the machine was not restarted.

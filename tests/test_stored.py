@@ -44,7 +44,8 @@ def test_stored_responses_and_their_deletion_outlast_a_killed_gateway(folder, sw
     for key, id in [("unused", deleted.id), ("unused", went_on.id), ("another", whole.id)]:
         with pytest.raises(openai.NotFoundError):
             second.openai.with_options(api_key=key).responses.retrieve(id)
-    assert [path.stat().st_mode & 0o077 for path in [folder, *folder.iterdir()]] == [0, 0, 0]
+    assert len(list(folder.glob("*.jsonl"))) == 2
+    assert {path.stat().st_mode & 0o077 for path in [folder, *folder.rglob("*")] if path.name != "lock"} == {0}
 
 
 def test_a_response_that_cannot_be_stored_is_never_said_to_be(folder, swarm):
@@ -117,7 +118,8 @@ def test_a_caller_who_has_filled_their_room_shuts_no_other_out(folder, quick):
     first = quick.gateway()
     say(first, "Hello")
     first.kill()
-    os.truncate(next(folder.iterdir()), 1 << 30)
+    next(folder.rglob("*.jsonl.copy")).unlink()
+    os.truncate(next(folder.glob("*.jsonl")), 1 << 30)
     gateway = quick.gateway()
     assert "1024 MiB; delete some" in say(gateway, "Hello").store_error
     gateway.openai.api_key = "another"

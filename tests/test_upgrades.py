@@ -141,7 +141,8 @@ def test_stored_responses_are_whole_wherever_their_migration_is_killed(folder, q
     monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", environment["XDG_STATE_HOME"])
     expect_whole(quick.gateway(), stored)
     until(lambda: not any(migrated.rglob(".relay-draft-*")))
-    assert on_disk(migrated) < before
+    first_copies = [file for file in migrated.rglob("*") if file.is_file() and file.suffix != ".copy"]
+    assert sum(file.stat().st_size for file in first_copies) < before
 
 
 def test_stored_responses_are_whole_on_a_disk_that_is_too_full_to_migrate_them(quick, small_disk, old):
@@ -158,7 +159,31 @@ def test_stored_responses_are_whole_on_a_disk_that_is_too_full_to_migrate_them(q
     expect_whole(gateway, old[1])
 
 
-@pytest.mark.parametrize("release", ["4fe21244", "9d86995d", "950f130b"])
+STORING = [release for release in RELEASES if release != "cd07f714"]
+
+
+@pytest.mark.parametrize("release", STORING)
+def test_a_release_s_responses_get_second_copies_from_which_damage_is_mended(release, quick, tmp_path, monkeypatch):
+    stored, folder = unpack(release, tmp_path)["responses"], tmp_path / "gateway/relay/responses"
+    monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "gateway"))
+    first_copies = lambda: [*folder.glob("*.jsonl"), *folder.glob(f"*.chunks/{'?' * 32}")]
+    gateway = quick.gateway()
+    until(lambda: len(list(folder.rglob("*.copy"))) == len(first_copies()))
+    gateway.kill()
+
+    sound = {file: file.read_bytes() for file in first_copies()}
+    for file, text in sound.items():
+        file.write_bytes(text[:-9] + bytes([text[-9] ^ 1]) + text[-8:])
+    gateway = quick.gateway()
+    expect_whole(gateway, stored)
+    until(lambda: all(file.read_bytes() == text for file, text in sound.items()))
+    for each in stored:
+        gateway.openai.with_options(api_key=each["key"]).responses.delete(each["body"]["id"])
+    until(lambda: not any(folder.glob("*.chunks")))
+    assert on_disk(folder) == 0
+
+
+@pytest.mark.parametrize("release", STORING)
 def test_a_release_s_responses_get_checksums_so_that_damage_is_named_and_a_restore_mends_it(release, quick, tmp_path, monkeypatch):
     stored, folder = unpack(release, tmp_path)["responses"], tmp_path / "gateway/relay/responses"
     monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "gateway"))
@@ -169,7 +194,8 @@ def test_a_release_s_responses_get_checksums_so_that_damage_is_named_and_a_resto
 
     sound = {file: file.read_bytes() for file in folder.glob("*.jsonl")}
     for file, text in sound.items():
-        file.write_bytes(text.replace(b"assistant", b"assistent"))
+        for copy in folder.rglob(f"{file.name}*"):
+            copy.write_bytes(text.replace(b"assistant", b"assistent"))
     gateway = quick.gateway()
     until(lambda: all(file.name in gateway.stderr() for file in sound) and "chunks all stay" in gateway.stderr())
     for each in stored:

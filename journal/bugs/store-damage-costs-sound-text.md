@@ -8,7 +8,7 @@
 
 **Cause.** A name that led nowhere was no error. One bit also makes `[` of `{`, and such a file passed for an early release's, which needs no chunks.
 
-**Fix.** A sweep believes a sealed file, or an older one whose text can all be read. Otherwise it leaves that key's chunks alone. Each failed read is logged with its file. A damaged chunk still fails every response that shares it, with an error, until it is restored or its text comes again: the store keeps one copy.
+**Fix.** A sweep believes a sealed file, or an older one whose text can all be read. Otherwise it leaves that key's chunks alone. Each failed read is logged with its file. [Second copies](store-one-damaged-file-spreads.md) came later.
 
 **Test.** `crates/gateway/src/response_store/damage_tests.rs`.
 

@@ -1,9 +1,11 @@
 //! Finished responses, kept on disk so that later requests can refer to them. Each API key has its own.
 //!
-//! A response is stored with its whole conversation, and rests on no other response. What one key's responses have in common is on
-//! the disk once, in [`chunks`]. Nothing but their ages and the sum of their sizes is in memory. Every method waits for the disk.
+//! A response is stored with its whole conversation, and rests on no other response. What one key's responses have in common is
+//! shared, in [`chunks`], and every file has two [`copies`]. Nothing but their ages and the sum of their sizes is in memory. Every method
+//! waits for the disk.
 
 mod chunks;
+mod copies;
 #[cfg(test)]
 mod damage_tests;
 mod folder;
@@ -29,12 +31,12 @@ use tokio::sync::Notify;
 use self::chunks::CHUNK_BYTES;
 use self::folder::{Folder, Key};
 use self::quota::Quota;
-use self::record::{Part, Record, is_missing};
+use self::record::{Part, is_missing};
 use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::lanes::MOST_BODY_BYTES;
 
-/// For each key. [`Quota::take`] bounds the sum where anybody can make up more.
+/// For each key, without the second copies. [`Quota::take`] bounds the sum where anybody can make up more.
 const MOST_BYTES: u64 = 1 << 30;
 /// What each response counts for at least, besides its chunks. That bounds their number.
 const LEAST_BYTES: u64 = 8 << 10;
@@ -191,7 +193,7 @@ impl ResponseStore {
             folder.warn_of(key, &error);
             unreadable(error)
         };
-        let Some(mut record) = Record::open(&folder.file(key)).map_err(unreadable)? else { return Ok(None) };
+        let Some(mut record) = folder.open(key).map_err(unreadable)? else { return Ok(None) };
         if let Some(charge) = charge {
             charge.add(record.most_bytes(part).map_err(unreadable)?)?;
         }
@@ -235,8 +237,7 @@ impl ResponseStore {
                 .add(key.owner, fs::metadata(folder.file(key)).map_or(0, |file| file.len().max(LEAST_BYTES)));
         }
         for owner in listing.owners_of_chunks {
-            quota
-                .add(owner, room_for_chunks(fs::read_dir(folder.chunks(owner).0).map_or(0, Iterator::count)));
+            quota.add(owner, room_for_chunks(folder.chunks(owner).names().len()));
         }
         quota
     }
@@ -374,11 +375,12 @@ mod tests {
         fs::write(folder.path().join("a-note.jsonl"), "").unwrap();
         let files_after = |time| {
             store.tidy(SystemTime::now() + time, |_| time);
-            fs::read_dir(folder.path()).unwrap().count()
+            let names = fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().file_name());
+            names.filter(|name| name != "lock").count()
         };
         assert_eq!(
             [Duration::ZERO, KEPT_FOR - TIDY_EVERY, KEPT_FOR + TIDY_EVERY].map(files_after),
-            [3, 2, 1]
+            [4, 3, 1]
         );
     }
 

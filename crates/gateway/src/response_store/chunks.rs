@@ -2,6 +2,7 @@
 //!
 //! A text is cut where its content says (FastCDC), so two texts that have a passage in common are cut alike within it, wherever it
 //! stands. Each *chunk* is a file, named by its hash. Runs of names are kept in chunks too, so a text of any length needs only a few.
+//! A chunk has a [second copy](super::copies), since any number of responses may rest on it.
 
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -10,6 +11,8 @@ use std::{fs, io};
 use fastcdc::v2020::FastCDC;
 use relay_disk::Readers;
 use serde::{Deserialize, Serialize};
+
+use super::copies;
 
 /// No chunk is larger, so each takes one block of a disk.
 pub const CHUNK_BYTES: usize = 4096;
@@ -76,16 +79,36 @@ impl Unsaved {
 }
 
 impl Chunks {
-    /// Those of `wanted` that are missing here, or damaged.
+    /// Those of `wanted` of which a copy is missing here, or damaged.
     pub fn lacking(&self, mut wanted: Unsaved) -> Unsaved {
-        wanted.0.retain(|&name, bytes| !relay_disk::holds(&self.path(name), bytes));
+        wanted.0.retain(|&name, bytes| self.paths(name).iter().any(|path| !relay_disk::holds(path, bytes)));
         wanted
+    }
+
+    /// How many of these would take room that is not [counted](Self::names) yet.
+    pub fn count_new(&self, unsaved: &Unsaved) -> usize {
+        unsaved.0.keys().filter(|&&name| !self.paths(name).iter().any(|path| path.exists())).count()
+    }
+
+    /// Those that have a copy here, sound or not.
+    pub fn names(&self) -> HashSet<Name> {
+        self.files().filter_map(|path| Name::of_file(&path)).collect()
+    }
+
+    /// Those of `names` that have just one sound copy.
+    pub fn frail(&self, names: impl IntoIterator<Item = Name>) -> Unsaved {
+        let only_copy = |name| match self.paths(name).map(|path| read_copy(&path, name)) {
+            [Ok(bytes), Err(_)] | [Err(_), Ok(bytes)] => Some((name, bytes)),
+            _ => None,
+        };
+        Unsaved(names.into_iter().filter_map(only_copy).collect())
     }
 
     /// Afterwards these are on the disk, and so are all that [`lacking`](Self::lacking) has found.
     pub fn save(&self, unsaved: &Unsaved) -> io::Result<()> {
         relay_disk::create_folder(&self.0, Readers::Owner)?;
-        let files = unsaved.0.iter().map(|(&name, bytes)| (String::from(name), &bytes[..]));
+        let files = unsaved.0.iter().flat_map(|(&name, bytes)| name.files().map(|file| (file, &bytes[..])));
+        let files = files.filter(|(file, bytes)| !relay_disk::holds(&self.0.join(file), bytes));
         relay_disk::replace_many(&self.0, files, Readers::Owner)
     }
 
@@ -101,11 +124,15 @@ impl Chunks {
         recipe.chunks.iter().try_for_each(|&name| self.mark_from(name, needed))
     }
 
-    /// The chunks that are not `needed`, and all drafts.
-    pub fn files_other_than(&self, needed: &HashSet<Name>) -> Vec<PathBuf> {
-        let files = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.path());
-        let is_spare = |path: &Path| Name::of_file(path).is_some_and(|name| !needed.contains(&name));
-        files.filter(|path| is_spare(path) || relay_disk::is_draft(path)).collect()
+    /// Removes the chunks that are not `needed`, and says how many went.
+    pub fn remove_other_than(&self, needed: &HashSet<Name>) -> usize {
+        let remove = |name: &&Name| self.paths(**name).map(fs::remove_file).iter().any(Result::is_ok);
+        self.names().difference(needed).filter(remove).count()
+    }
+
+    /// All that lies in the folder, which has drafts and the responses' second copies too.
+    pub fn files(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.path())
     }
 
     /// A list is marked last, so that even after an error its mark stands for all that it names.
@@ -132,20 +159,27 @@ impl Chunks {
     }
 
     fn read(&self, name: Name) -> io::Result<Vec<u8>> {
-        let problem = match fs::read(self.path(name)) {
-            Ok(bytes) if Name::of(&bytes, name.is_list()) == name => return Ok(bytes),
-            Ok(_) => "it is damaged".into(),
-            Err(error) => error.to_string(),
-        };
-        Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("its chunk {}: {problem}", String::from(name)),
-        ))
+        let [first, second] = self.paths(name);
+        read_copy(&first, name).or_else(|problem| {
+            let bytes = read_copy(&second, name).map_err(|_| {
+                io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!("its chunk {}: {problem}", String::from(name)),
+                )
+            })?;
+            copies::warn_of_fallback(&first);
+            Ok(bytes)
+        })
     }
 
-    fn path(&self, name: Name) -> PathBuf {
-        self.0.join(String::from(name))
+    fn paths(&self, name: Name) -> [PathBuf; 2] {
+        name.files().map(|file| self.0.join(file))
     }
+}
+
+fn read_copy(path: &Path, name: Name) -> io::Result<Vec<u8>> {
+    let bytes = fs::read(path)?;
+    if Name::of(&bytes, name.is_list()) == name { Ok(bytes) } else { Err(crate::seal::damaged()) }
 }
 
 impl Name {
@@ -155,7 +189,12 @@ impl Name {
     }
 
     fn of_file(path: &Path) -> Option<Name> {
-        path.file_name()?.to_str().filter(|name| name.len() == 32)?.to_owned().try_into().ok()
+        let name = copies::original(path).or(path.file_name()?.to_str());
+        name.filter(|name| name.len() == 32)?.to_owned().try_into().ok()
+    }
+
+    fn files(self) -> [String; 2] {
+        [String::from(self), copies::name(&String::from(self))]
     }
 
     fn is_list(self) -> bool {

@@ -1,11 +1,11 @@
-//! A damaged response is never served, and costs no sound text.
+//! Where both copies of a file are lost, the response is never served, and costs no sound text.
 
 use super::*;
 use crate::budget::Budget;
 
 const KEY: Key = Key { owner: Owner(7), id: 1 };
 
-/// A store with one response that has chunks, and that response's file.
+/// A store with one response that has chunks, and the only copy of that response's file.
 fn stored(folder: &tempfile::TempDir) -> (ResponseStore, PathBuf) {
     let store = ResponseStore::new(Some(folder.path().into()), true);
     let question = String::from_iter((0..2500).map(|number| format!("{number} ")));
@@ -13,6 +13,8 @@ fn stored(folder: &tempfile::TempDir) -> (ResponseStore, PathBuf) {
     store
         .insert(KEY.owner, KEY.id, &json!([{"role": "user", "content": question}]).to_string(), &body)
         .unwrap();
+    let chunks = Folder::new(folder.path().into()).chunks(KEY.owner);
+    fs::remove_file(chunks.0.join(copies::name(&KEY.file_name()))).unwrap();
     (store, folder.path().join(KEY.file_name()))
 }
 
@@ -36,7 +38,7 @@ fn a_flipped_bit_anywhere_is_an_error_until_the_file_is_restored() {
     let (sound, before) = (fs::read(&file).unwrap(), conversation(&store).unwrap());
     for bytes in damages(&sound) {
         fs::write(&file, bytes).unwrap();
-        assert!(!store.migrate_all());
+        assert!(!store.mend_all());
         assert_eq!(conversation(&store), Err("storage_failed"));
         assert!(store.body(KEY.owner, "resp_1", &Budget::default().open()).is_err());
     }
@@ -64,10 +66,10 @@ fn a_damaged_file_that_never_had_a_checksum_costs_no_chunk_either() {
         store.sweep([KEY.owner].into());
     }
     fs::write(&file, unsealed.replacen("is 500", "is 700", 1)).unwrap();
-    assert!(!store.migrate_all() && conversation(&store) == Err("storage_failed"));
+    assert!(!store.mend_all() && conversation(&store) == Err("storage_failed"));
 
     fs::write(&file, unsealed).unwrap();
     assert_eq!(conversation(&store), Ok(before));
-    assert!(store.migrate_all());
+    assert!(store.mend_all());
     assert_eq!(fs::read_to_string(&file).unwrap(), sealed);
 }

@@ -1,27 +1,29 @@
 //! The store's files, and the order in which they change.
 //!
-//! A response is `OWNER-ID.jsonl`, and its owner's chunks are in `OWNER.chunks`. Chunks are on the disk before the response that
-//! needs them, and leave it after. So a crash can leave only spare chunks, which the next sweep removes. A lock keeps a sweep from
-//! taking a writer's chunks for spare ones. Nothing that is remembered decides what is removed, so gateways can share a folder.
+//! A response is `OWNER-ID.jsonl`, and its owner's chunks and [second copies](copies) are in `OWNER.chunks`. Those are on the disk before the
+//! response that needs them, and leave it after. So a crash can leave only spare ones, which the next sweep removes. A lock keeps a sweep
+//! from taking a writer's files for spare ones. Nothing that is remembered decides what is removed, so gateways can share a folder.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::RwLock;
 use std::time::{Duration, Instant};
 
 use relay_disk::{Draft, Readers};
 
-use super::Owner;
 use super::chunks::{Chunks, Name, Unsaved};
 use super::record::{Recipes, Record, is_missing};
+use super::{Owner, copies};
 use crate::seal::seal;
 
 /// Another gateway may be paused while it has the lock. A sweep can be left for later, and writers wait behind it.
 const SWEEP_PATIENCE: Duration = Duration::from_secs(3);
 const WRITER_PATIENCE: Duration = Duration::from_secs(20);
 const LOCK_RETRY: Duration = Duration::from_millis(1);
+/// So many chunks are mended under one lock, which a sweep can wait for.
+const MENDED_AT_ONCE: usize = 32;
 
 pub struct Folder {
     pub path: PathBuf,
@@ -53,6 +55,21 @@ impl Folder {
         self.path.join(key.file_name())
     }
 
+    fn second_copy(&self, key: Key) -> PathBuf {
+        self.chunks(key.owner).0.join(copies::name(&key.file_name()))
+    }
+
+    /// The better of a response's two copies. `None` if there is no such response.
+    pub fn open(&self, key: Key) -> io::Result<Option<Record>> {
+        let first = Record::open(&self.file(key), &key.file_name());
+        if matches!(first, Ok(None | Some(Record::Sealed(_)))) {
+            return first;
+        }
+        let Some(recipes) = sealed(&self.second_copy(key), key) else { return first };
+        copies::warn_of_fallback(&self.file(key));
+        Ok(Some(Record::Sealed(recipes)))
+    }
+
     /// Owners share none, so none can tell by its room or by the time what another has stored.
     pub fn chunks(&self, Owner(owner): Owner) -> Chunks {
         Chunks(self.path.join(format!("{owner:032x}.chunks")))
@@ -79,64 +96,103 @@ impl Folder {
     ) -> io::Result<()> {
         relay_disk::create_folder(&self.path, Readers::Owner)?;
         let (line, all) = cut(key, parts);
-        if all.count() == 0 {
-            admit(line.len(), 0)?;
-            return relay_disk::create(&self.file(key), line.as_bytes(), Readers::Owner);
-        }
-        let _no_sweep = self.lock_out_sweeps()?;
-        let new = self.chunks(key.owner).lacking(all);
-        admit(line.len(), new.count())?;
-        self.draft(key, &line, &new)?.create()
+        let (_no_sweep, chunks) = (self.lock_out_sweeps()?, self.chunks(key.owner));
+        let new = chunks.lacking(all);
+        admit(line.len(), chunks.count_new(&new))?;
+        let draft = self.draft(key, &line, &new)?;
+        relay_disk::create(&self.second_copy(key), line.as_bytes(), Readers::Owner)?;
+        draft.create()
     }
 
-    /// Gives an earlier release's response today's form. One rename does it, and the file keeps its name and date, and so its age.
-    pub fn migrate(&self, key: Key) -> io::Result<()> {
-        let Some(mut record) = self.unmigrated(key)? else { return Ok(()) };
-        let (line, all) = cut(key, record.texts(&self.chunks(key.owner))?.each_ref().map(String::as_str));
-        drop(record);
+    /// Gives a response two sound files of today's form. If it is deleted meanwhile, that may leave spare ones.
+    pub fn mend(&self, key: Key) -> io::Result<()> {
+        self.renew_first_copy(key)?;
+        let Some(recipes) = sealed(&self.file(key), key) else { return Ok(()) };
+        let (line, second) = (seal(&key.file_name(), &recipes), self.second_copy(key));
+        if relay_disk::holds(&second, line.as_bytes()) {
+            return Ok(());
+        }
+        let _no_sweep = self.lock_out_sweeps()?;
+        relay_disk::create_folder(&self.chunks(key.owner).0, Readers::Owner)?;
+        relay_disk::replace(&second, line.as_bytes(), Readers::Owner)
+    }
+
+    /// Gives each of an owner's chunks that has one sound copy another.
+    pub fn mend_chunks(&self, owner: Owner) -> io::Result<()> {
+        let chunks = self.chunks(owner);
+        for names in Vec::from_iter(chunks.names()).chunks(MENDED_AT_ONCE) {
+            if chunks.frail(names.iter().copied()).count() > 0 {
+                // They are read again, so that none comes back that a sweep has just removed.
+                let _no_sweep = self.lock_out_sweeps()?;
+                chunks.save(&chunks.frail(names.iter().copied()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces a file that is damaged, or an earlier release's. One rename does it, and the file keeps its name and date, and so its age.
+    fn renew_first_copy(&self, key: Key) -> io::Result<()> {
+        if !self.needs_renewal(key) {
+            return Ok(());
+        }
+        let (line, all) = match self.open(key)? {
+            None => return Ok(()),
+            Some(Record::Sealed(recipes)) => (seal(&key.file_name(), &recipes), Unsaved::default()),
+            Some(mut old) => cut(key, old.texts(&self.chunks(key.owner))?.each_ref().map(String::as_str)),
+        };
         let _alone = self.lock_out_writers()?;
-        // Another gateway may have deleted it by now, or migrated it, after which it is deleted without the lock.
-        if self.unmigrated(key)?.is_none() {
+        // Another gateway may have deleted it by now, or renewed it, after which it is deleted without the lock.
+        if !self.needs_renewal(key) {
             return Ok(());
         }
         let date = fs::metadata(self.file(key))?.modified()?;
         self.draft(key, &line, &self.chunks(key.owner).lacking(all))?.dated(date).replace()
     }
 
-    fn unmigrated(&self, key: Key) -> io::Result<Option<Record>> {
-        Ok(Record::open(&self.file(key))?.filter(|record| !matches!(record, Record::Sealed(_))))
+    fn needs_renewal(&self, key: Key) -> bool {
+        !matches!(Record::open(&self.file(key), &key.file_name()), Ok(None | Some(Record::Sealed(_))))
     }
 
     /// Leaves its chunks to a sweep.
     pub fn remove(&self, key: Key) -> io::Result<()> {
-        // Its migration must not bring it back. Where the disk is too full for the lock, none can be under way.
-        match matches!(self.unmigrated(key), Ok(Some(_))).then(|| self.lock_out_writers()) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::TimedOut => Err(error),
-            _alone => relay_disk::remove(&self.file(key)),
+        // Its renewal must not bring it back. Where the disk is too full for the lock, none can be under way.
+        match self.needs_renewal(key).then(|| self.lock_out_writers()) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+            _alone => relay_disk::remove(&self.file(key))?,
         }
+        let _else_by_a_sweep = fs::remove_file(self.second_copy(key));
+        Ok(())
     }
 
     /// Removes the chunks of `owners` that no response needs, and says how many each has lost. An owner is left out if one of its
-    /// responses cannot be read, since that may need any. It writes nothing, and so works on a full disk.
+    /// responses cannot be read from either copy, since that may need any. It writes nothing, and so works on a full disk.
     pub fn sweep(&self, owners: &HashSet<Owner>) -> io::Result<HashMap<Owner, usize>> {
         let (some, none): (Vec<_>, Vec<_>) = owners.iter().partition(|&&owner| self.chunks(owner).0.is_dir());
         let mut removed = HashMap::from_iter(none.into_iter().map(|owner: Owner| (owner, 0)));
         if some.is_empty() {
             return Ok(removed);
         }
-        let mut needed = HashMap::from_iter(some.into_iter().map(|owner| (owner, HashSet::new())));
+        let mut needed = HashMap::from_iter(some.iter().map(|&owner| (owner, HashSet::new())));
         let mut seen = HashSet::new();
         self.mark(&mut needed, &mut seen)?;
         // Writers wait only while the responses are read that have come meanwhile.
         let _alone = self.lock_out_writers()?;
         self.mark(&mut needed, &mut seen)?;
-        for (owner, needed) in needed {
+        for owner in some {
             let chunks = self.chunks(owner);
-            let gone = chunks.files_other_than(&needed).into_iter().filter(|it| fs::remove_file(it).is_ok());
-            removed.insert(owner, gone.filter(|path| !relay_disk::is_draft(path)).count());
+            for path in chunks.files().filter(|path| self.is_left_over(path)) {
+                let _else_by_the_next = fs::remove_file(path);
+            }
+            removed.extend(needed.get(&owner).map(|needed| (owner, chunks.remove_other_than(needed))));
             let _only_if_empty = fs::remove_dir(chunks.0);
         }
         Ok(removed)
+    }
+
+    /// Whether this is a draft, or the second copy of a response that is gone. Writers must be locked out.
+    fn is_left_over(&self, path: &Path) -> bool {
+        let response = copies::original(path).and_then(Key::of_file);
+        relay_disk::is_draft(path) || response.is_some_and(|key| self.lacks(key))
     }
 
     /// Adds what the responses need that were not `seen` before.
@@ -144,7 +200,7 @@ impl Folder {
         for key in self.list()?.responses {
             let Some(names) = needed.get_mut(&key.owner).filter(|_| !seen.contains(&key)) else { continue };
             let (file, chunks) = (self.file(key), self.chunks(key.owner));
-            let marked = Record::open(&file).and_then(|record| {
+            let marked = self.open(key).and_then(|record| {
                 let Some(mut record) = record else { return Ok(()) };
                 if !matches!(record, Record::Sealed(_)) {
                     record.texts(&chunks)?;
@@ -222,6 +278,14 @@ impl Key {
     fn of_file(name: &str) -> Option<Key> {
         let (owner, id) = name.strip_suffix(".jsonl")?.split_once('-')?;
         Some(Key { owner: owner_of(owner)?, id: u64::from_str_radix(id, 16).ok()? })
+    }
+}
+
+/// What the file at `path` says, if it is a sound copy of `key`'s.
+fn sealed(path: &Path, key: Key) -> Option<Recipes> {
+    match Record::open(path, &key.file_name()) {
+        Ok(Some(Record::Sealed(recipes))) => Some(recipes),
+        _ => None,
     }
 }
 

@@ -37,8 +37,8 @@ pub enum Part {
 }
 
 impl Record {
-    /// `None` if there is no such file.
-    pub fn open(path: &Path) -> io::Result<Option<Record>> {
+    /// Opens either copy of the file that is called `name`. `None` if there is no such file.
+    pub fn open(path: &Path, name: &str) -> io::Result<Option<Record>> {
         let mut file = match File::open(path) {
             Err(error) if is_missing(&error) => return Ok(None),
             file => BufReader::new(file?),
@@ -46,9 +46,9 @@ impl Record {
         if file.fill_buf()?.starts_with(b"[") {
             return Ok(Some(Record::Whole(file)));
         }
-        let (name, mut line) = (path.file_name().unwrap_or_default().to_string_lossy(), Vec::new());
+        let mut line = Vec::new();
         file.read_to_end(&mut line)?;
-        Ok(Some(match seal::open(&name, "parts", &line)? {
+        Ok(Some(match seal::open(name, "parts", &line)? {
             Opened::Sealed(recipes) => Record::Sealed(recipes),
             Opened::Unsealed(recipes) => Record::Unsealed(recipes),
         }))

@@ -1,5 +1,6 @@
 //! Responses share chunks, and each stays whole whatever becomes of the others.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread;
 use std::time::SystemTime;
@@ -9,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
-use super::tidy::{KEPT_FOR, SWEEP_AFTER, SWEPT_AT_ONCE_BYTES, TIDY_EVERY};
+use super::tidy::{KEPT_FOR, SCRUB_EVERY, SWEEP_AFTER, SWEPT_AT_ONCE_BYTES, TIDY_EVERY};
 use super::*;
 use crate::budget::Budget;
 
@@ -152,7 +153,7 @@ fn the_longest_texts_come_back_whether_or_not_they_repeat_themselves() {
     for (id, content) in [text(0, 900_000), "x".repeat(2_000_000), "語".repeat(600_000)].iter().enumerate() {
         let turn = Turn::after(&[json!({"role": "user", "content": content})], id as u64, 1);
         let turn = turn.stored(&open(&folder));
-        assert!(open(&folder).migrate_all() && turn.file(&folder).metadata().unwrap().len() < 16_000);
+        assert!(open(&folder).mend_all() && turn.file(&folder).metadata().unwrap().len() < 16_000);
         turn.check(&open(&folder)).unwrap();
     }
 }
@@ -202,18 +203,72 @@ fn the_next_gateway_removes_the_chunks_of_a_response_that_a_crash_kept_from_bein
     std::mem::forget(
         relay_disk::Draft::of(&chunks(&folder)[0], b"half", relay_disk::Readers::Owner).unwrap(),
     );
-    open(&folder).migrate_all();
+    open(&folder).mend_all();
     assert_eq!(bytes(&folder), bytes_alone(&turns));
 }
 
+/// Every file that has anything in it.
+fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = files(folder.path()).into_iter().filter(|file| !file.ends_with("ages"));
+    files.map(|file| (file.clone(), fs::read(file).unwrap())).filter(|(_, bytes)| !bytes.is_empty()).collect()
+}
+
 #[test]
-fn a_damaged_chunk_is_an_error_and_is_mended_when_its_text_comes_again() {
+fn whichever_file_is_damaged_and_however_no_response_is_lost_and_no_deleted_text_stays() {
+    let folder = tempdir().unwrap();
+    let store = open(&folder);
+    let first = Turn::after(&[], 0, 60_000);
+    let turns = [Turn::after(&first.items(), 1, 3000), Turn::after(&[], 2, 1), first];
+    let turns = turns.map(|turn| turn.stored(&store));
+    let sound = contents(&folder);
+    let is_list =
+        |file: &PathBuf| file.extension().is_none() && String::from_utf8(sound[file].clone()).is_err();
+    assert!(sound.keys().any(is_list));
+    for (number, (file, bytes)) in sound.iter().enumerate() {
+        let flipped = |at: usize, bit: u8| [&bytes[..at], &[bytes[at] ^ bit], &bytes[at + 1..]].concat();
+        let damages = [flipped(0, 32), flipped(bytes.len() / 2, 1), vec![0; bytes.len()], Vec::new()];
+        for damaged in &damages {
+            fs::write(file, damaged).unwrap();
+            turns.iter().for_each(|turn| turn.check(&store).unwrap());
+        }
+        fs::write(file, &damages[number % damages.len()]).unwrap();
+        // Without its first file, a response counts as deleted.
+        if number % 5 == 0 && file.parent() != Some(folder.path()) {
+            fs::remove_file(file).unwrap();
+        }
+        let before = contents(&folder);
+        store.remove(ADA, &Turn::after(&[], 99, 3000).stored(&store).name()).unwrap();
+        assert!(contents(&folder) == before, "{file:?} has kept deleted text, or cost some");
+        turns.iter().for_each(|turn| turn.check(&store).unwrap());
+        assert!(store.mend_all() && contents(&folder) == sound, "{file:?} is not mended");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_gateway_mends_what_nobody_reads() {
+    let folder = tempdir().unwrap();
+    let store = open(&folder);
+    Turn::after(&[], 0, 6000).stored(&store);
+    let sound = contents(&folder);
+    tokio::spawn(store.keep_tidy(SystemTime::now));
+    for are_second in [false, true] {
+        tokio::time::sleep(TIDY_EVERY).await;
+        let half = sound.keys().filter(|file| copies::original(file).is_some() == are_second);
+        half.for_each(|file| fs::write(file, "rot").unwrap());
+        tokio::time::sleep(SCRUB_EVERY).await;
+        assert!(contents(&folder) == sound);
+    }
+}
+
+#[test]
+fn a_chunk_that_has_lost_both_copies_is_an_error_and_is_mended_when_its_text_comes_again() {
     let folder = tempdir().unwrap();
     let store = open(&folder);
     let turn = Turn::after(&[], 0, 60_000).stored(&store);
-    for (id, chunk) in (1..).zip(chunks(&folder)) {
+    for (id, chunk) in (1..).zip(chunks(&folder).into_iter().filter(|file| file.extension().is_none())) {
         let mut bytes = fs::read(&chunk).unwrap();
         bytes[20] ^= 2;
+        fs::write(chunk.with_extension("copy"), &bytes).unwrap();
         fs::write(chunk, bytes).unwrap();
         assert_eq!(turn.check(&store), Err("storage_failed"));
         Turn { id, ..turn.clone() }.stored(&store).check(&store).unwrap();
@@ -227,8 +282,10 @@ fn a_response_that_cannot_be_read_loses_no_chunk_and_can_be_deleted() {
     let store = open(&folder);
     let turn = Turn::after(&[], 0, 6000).stored(&store);
     let whole = fs::read(turn.file(&folder)).unwrap();
+    let second_copy = chunks(&folder).into_iter().find(|file| fs::read(file).unwrap() == whole);
+    fs::write(second_copy.unwrap(), &whole[..100]).unwrap();
     fs::write(turn.file(&folder), &whole[..100]).unwrap();
-    assert!(!store.migrate_all() && turn.check(&store) == Err("storage_failed"));
+    assert!(!store.mend_all() && turn.check(&store) == Err("storage_failed"));
     fs::write(turn.file(&folder), whole).unwrap();
     turn.check(&store).unwrap();
 
@@ -245,7 +302,7 @@ fn a_made_up_key_that_fills_its_room_shuts_no_other_out() {
         (from..).take_while(|&id| Turn::after(&[], id, 10_000).insert(&store, owner).is_ok()).count()
     };
     let stored = fill(open(), ADA, 0);
-    assert!((20..30).contains(&stored) && bytes(&folder) < 1 << 20, "{stored}");
+    assert!((20..30).contains(&stored) && bytes(&folder) < 2 * (1 << 20), "{stored}");
     assert_eq!(fill(open(), ADA, stored as u64), 0, "a restart gives no room");
     assert!(fill(open(), BEN, 0) >= 10);
 }
@@ -276,22 +333,36 @@ fn a_migration_that_cannot_write_loses_nothing_and_a_later_one_keeps_the_dates()
         || Vec::from_iter(turns.iter().map(|it| it.file(&folder).metadata().unwrap().modified().unwrap()));
     let (before, in_the_way) = (dates(), Folder::new(folder.path().into()).chunks(ADA).0);
     fs::write(&in_the_way, "").unwrap();
-    assert!(!store.migrate_all());
+    assert!(!store.mend_all());
     turns.iter().for_each(|turn| turn.check(&store).unwrap());
 
     fs::remove_file(in_the_way).unwrap();
-    assert!(store.migrate_all());
+    assert!(store.mend_all());
     turns.iter().for_each(|turn| turn.check(&store).unwrap());
     assert_eq!((bytes(&folder), dates()), (bytes_alone(&turns), before));
 }
 
 #[test]
 fn a_migration_brings_no_deleted_response_back() {
+    delete_during_upkeep(Turn::stored_whole);
+}
+
+#[test]
+fn nor_does_the_mending_of_its_files() {
+    delete_during_upkeep(|turn, folder| {
+        let turn = turn.stored(&open(folder));
+        let first_copies = contents(folder).into_keys().filter(|file| copies::original(file).is_none());
+        first_copies.for_each(|file| fs::write(file, "rot").unwrap());
+        turn
+    });
+}
+
+fn delete_during_upkeep(store: fn(Turn, &TempDir) -> Turn) {
     let folder = tempdir().unwrap();
     for round in 0..100 {
-        let turn = Turn::after(&[], round, [1, 3000][round as usize % 2]).stored_whole(&folder);
+        let turn = store(Turn::after(&[], round, [1, 3000][round as usize % 2]), &folder);
         thread::scope(|scope| {
-            scope.spawn(|| assert!(open(&folder).migrate_all()));
+            scope.spawn(|| assert!(open(&folder).mend_all()));
             thread::sleep(Duration::from_micros(40 * round));
             open(&folder).remove(ADA, &turn.name()).unwrap();
         });

@@ -1,4 +1,4 @@
-//! What the store does unasked: responses expire, older ones are migrated, and spare chunks go.
+//! What the store does unasked: responses expire, older ones are migrated, damaged files are mended, and spare chunks go.
 
 use std::collections::HashSet;
 use std::io::ErrorKind;
@@ -20,6 +20,8 @@ pub const TIDY_EVERY: Duration = Duration::from_secs(3600);
 /// The ages are saved at each tidying, and a gateway may be killed at any time. So until that is an hour, it rests only for a
 /// quarter of the time that it has run, but for this long at least.
 const SHORTEST_REST: Duration = Duration::from_secs(1);
+/// How often every file is read, so that damage to one copy is mended before the other has some too.
+pub const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// A sweep reads all of its owner's responses. A request waits for that only if they take no more room than this.
 pub const SWEPT_AT_ONCE_BYTES: u64 = 16 << 20;
 /// Otherwise one sweep serves all deletions of this time.
@@ -27,7 +29,7 @@ pub const SWEEP_AFTER: Duration = Duration::from_secs(5);
 
 impl ResponseStore {
     pub async fn keep_tidy(self, date: impl Fn() -> SystemTime) {
-        tokio::join!(self.keep_expiring(date), self.keep_sweeping(), self.migrate());
+        tokio::join!(self.keep_expiring(date), self.keep_sweeping(), self.keep_mending());
     }
 
     /// Removes a response once it has had its time both by its [proven age](Ages) and by the date.
@@ -59,18 +61,17 @@ impl ResponseStore {
     }
 
     /// What is in the way, such as a full disk, may pass.
-    async fn migrate(&self) {
-        let attempt = |store: ResponseStore| spawn_blocking(move || store.migrate_all());
-        while let Ok(false) = attempt(self.clone()).await {
-            sleep(TIDY_EVERY).await;
+    async fn keep_mending(&self) {
+        let attempt = |store: ResponseStore| spawn_blocking(move || store.mend_all());
+        while let Ok(is_done) = attempt(self.clone()).await {
+            sleep(if is_done { SCRUB_EVERY } else { TIDY_EVERY }).await;
         }
     }
 
-    /// Says whether none is left. It also sweeps up after a gateway that was killed.
-    pub(super) fn migrate_all(&self) -> bool {
+    /// Gives every file today's form and two sound copies, and says whether none is left. It also sweeps up after a gateway that was killed.
+    pub(super) fn mend_all(&self) -> bool {
         let Some(folder) = &self.folder else { return true };
-        let migrate =
-            |key| folder.migrate(key).err().filter(|_| !folder.lacks(key)).map(|error| (key, error));
+        let migrate = |key| folder.mend(key).err().filter(|_| !folder.lacks(key)).map(|error| (key, error));
         let failures =
             Vec::from_iter(folder.list().unwrap_or_default().responses.into_iter().filter_map(migrate));
         for (key, error) in failures.iter().filter(|(_, error)| error.kind() == ErrorKind::InvalidData) {
@@ -80,9 +81,14 @@ impl ResponseStore {
             let (count, first) = (failures.len(), folder.file(*key));
             tracing::warn!(count, first = %first.display(), %error, "some stored responses are left as they are");
         }
-        self.sweep(folder.list().unwrap_or_default().owners_of_chunks.into_iter().collect());
+        let owners = folder.list().unwrap_or_default().owners_of_chunks;
+        self.sweep(owners.iter().copied().collect());
+        let frail = Vec::from_iter(owners.into_iter().filter_map(|owner| folder.mend_chunks(owner).err()));
+        if let Some(error) = frail.first() {
+            tracing::warn!(folder = %folder.path.display(), %error, "some stored text has no second copy yet");
+        }
         *self.usage() = None;
-        failures.is_empty()
+        failures.is_empty() && frail.is_empty()
     }
 
     /// Those of the responses' files.
