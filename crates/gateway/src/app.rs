@@ -22,6 +22,7 @@ use crate::options::Options;
 use crate::response_store::ResponseStore;
 use crate::served::Served;
 use crate::server::Standing;
+use crate::session::reliance::Liars;
 use crate::session::retries::Retries;
 use crate::surveyor::Surveyor;
 use crate::turns::Turns;
@@ -39,6 +40,7 @@ pub struct App {
     pub responses: ResponseStore,
     pub retries: Retries,
     pub scores: ScoreCache,
+    pub liars: Liars,
     pub surveyor: Surveyor,
     pub directory: Directory,
     pub invitation: Invitation,

@@ -132,6 +132,7 @@ impl Gateway {
                 growth: growths[0].clone(),
                 growth_of_streams: growths[1].clone(),
                 scores: Default::default(),
+                liars: Default::default(),
                 retries: Default::default(),
                 lanes: lanes.clone(),
                 responses: responses.clone(),

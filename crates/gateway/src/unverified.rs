@@ -54,7 +54,12 @@ pub fn listed(spans: &[Span]) -> String {
     Vec::from_iter(spans.iter().map(Span::to_string)).join(", ")
 }
 
-pub fn as_json(spans: &[Span]) -> Value {
+/// What a stream is told before any token that these blocks concern.
+pub fn notice(spans: &[Span]) -> Value {
+    json!({"event": "unverified", "blocks": as_json(spans)})
+}
+
+fn as_json(spans: &[Span]) -> Value {
     spans.iter().map(|span| json!([span.start, span.end])).collect()
 }
 

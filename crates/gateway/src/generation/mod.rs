@@ -13,6 +13,7 @@ use std::sync::Arc;
 use relay_chat::{Pick, Sampler};
 use relay_model::{Digest, Logprobs};
 use relay_protocol::{Floats, Request};
+use serde_json::Value;
 
 pub use self::checked::checked;
 pub use self::order::Order;
@@ -25,6 +26,7 @@ pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
 use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
+use crate::unverified;
 
 /// Starts one of the order's choices. Its last piece has an end.
 pub fn start(caller: Caller, order: Arc<Order>, stems: &Stems, choice: usize) -> Task<Piece> {
@@ -47,6 +49,8 @@ struct Generation {
     has_ended: bool,
     /// Whether the prompt has yet to be scored.
     is_unscored: bool,
+    /// Unset once cached scores have proved unfit.
+    may_recall: bool,
     /// Set while the session is a tap that scores the prompt, or a stem of it.
     scoring: Option<Scoring>,
     /// Set if the gateway has to see each token's logits. Otherwise the last peer samples, and the ring runs ahead.
@@ -58,6 +62,7 @@ struct Generation {
 
 struct Scoring {
     scores: Scores,
+    /// Empty until the session's first rows have come.
     last_activation: Vec<f32>,
 }
 
@@ -86,6 +91,7 @@ impl Generation {
             session: None,
             has_ended: false,
             is_unscored: order.scores_prompt(),
+            may_recall: true,
             scoring: None,
             caller,
             order,
@@ -107,8 +113,11 @@ impl Generation {
         let (order, prompt) = (&self.order, self.order.prompt_of(self.choice));
         let tokens = prompt[..self.duty.as_ref().map_or(prompt.len(), |duty| duty.positions)].to_vec();
         self.scoring = self.is_unscored.then(|| {
-            let scores = self.caller.app.scores.recall(Terms::of(&self.caller, order), &tokens);
-            self.caller.unverified.extend(&scores.unverified);
+            let (app, terms) = (&self.caller.app, Terms::of(&self.caller, order));
+            let scores = match self.may_recall {
+                true => app.scores.recall(terms, &tokens, &app.liars),
+                false => Scores::none(terms),
+            };
             Scoring { scores, last_activation: Vec::new() }
         });
         let request = if self.scoring.is_some() || self.duty.is_some() {
@@ -153,16 +162,33 @@ impl Generation {
                 continue;
             };
             match session.next().await? {
-                Event::Notice(notice) => return Ok(Step::Notice(notice)),
+                Event::Notice(notice) if notice["event"] == "route" && !self.has_peers_of_scores() => {
+                    self.score_anew()
+                }
+                Event::Notice(mut notice) => {
+                    // The session may be a stem's.
+                    if notice["event"] == "progress" {
+                        notice["total"] = self.order.prompt_of(self.choice).len().into();
+                    }
+                    return Ok(Step::Notice(notice));
+                }
                 Event::Cached(positions) => self.writer.count_cached(positions),
                 Event::Counted => {}
-                Event::Activations(values) => self.score(values).await?,
+                Event::Activations(values) => {
+                    if let Some(notice) = self.score(values).await? {
+                        return Ok(Step::Notice(notice));
+                    }
+                }
                 Event::Choose(choice) => {
                     let token = self.choose(choice.activation().to_vec()).await?;
                     choice.pick(token).expect("a sampler picks from the vocabulary");
                 }
                 Event::Token(token, digest) => {
-                    return Ok(Step::Output(self.writer.write(token, self.pick.take(), digest)));
+                    let piece = self.writer.write(token, self.pick.take(), digest);
+                    if piece.end.is_some() {
+                        self.session.as_mut().expect("it has given the token").end_early()?;
+                    }
+                    return Ok(Step::Output(piece));
                 }
                 Event::Done(digest) => {
                     if let Some(piece) = self.end_session(digest).await? {
@@ -179,6 +205,7 @@ impl Generation {
         let (prompt, scoring) = (self.order.prompt_of(self.choice), self.scoring.take());
         if let Some(mut scores) = scoring.as_ref().map(|it| it.scores.clone()) {
             scores.unverified = self.caller.unverified.spans();
+            self.session.iter().for_each(|session| scores.reliance.extend(&session.tracker.reliance));
             self.caller.app.scores.keep(prompt, scores);
         }
         self.writer.settle_cached();
@@ -197,10 +224,29 @@ impl Generation {
         if self.order.max_tokens > 1 { Ok(None) } else { self.end_scoring(last_activation).await.map(Some) }
     }
 
-    /// Scores the prompt tokens that follow these activations.
-    async fn score(&mut self, activations: Floats) -> Result<(), ApiError> {
-        let Some(scoring) = &mut self.scoring else { return Ok(()) };
+    /// Whether the session's route has all peers that its recalled scores rest on, as far as that has yet to be shown.
+    fn has_peers_of_scores(&self) -> bool {
+        let (Some(scoring), Some(session)) = (&self.scoring, &self.session) else { return true };
+        !scoring.last_activation.is_empty() || scoring.scores.reliance.is_within(&session.tracker.route)
+    }
+
+    /// Ends the session, so that the next does without cached scores.
+    fn score_anew(&mut self) {
+        self.session.take().into_iter().for_each(|mut session| session.count_as("done"));
+        self.may_recall = false;
+    }
+
+    /// Scores the prompt tokens that follow these activations. Gives a notice if recalled scores bring further unverified blocks.
+    async fn score(&mut self, activations: Floats) -> Result<Option<Value>, ApiError> {
+        let Some(scoring) = &mut self.scoring else { return Ok(None) };
         let width = self.caller.model().info().width;
+        if !scoring.scores.take_rows(activations.chunks(width)) {
+            self.score_anew();
+            return Ok(None);
+        }
+        let (unverified, named) = (&self.caller.unverified, self.caller.unverified.spans());
+        unverified.extend(&scoring.scores.unverified);
+        let notice = Some(unverified.spans()).filter(|all| *all != named).map(|all| unverified::notice(&all));
         let next = scoring.scores.logprobs.len() + 1;
         scoring.last_activation = activations[activations.len() - width..].to_vec();
 
@@ -214,7 +260,7 @@ impl Generation {
             )
         };
         scoring.scores.logprobs.extend(self.caller.compute(score).await??);
-        Ok(())
+        Ok(notice)
     }
 
     /// Ends a choice that wants one token after its scored prompt, or none. Evaluation harnesses ask for one, and the

@@ -3,14 +3,15 @@
 //! It holds one of the gateway's places, is counted in the metrics, and ends when the gateway stops.
 
 pub mod batch;
+pub mod reliance;
 pub mod retries;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use relay_chat::Grammar;
 use relay_model::{Digest, Model};
 use relay_net::{Choice, Client, SteeredEvent, peer_name};
@@ -19,6 +20,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 pub use self::batch::Step;
+use self::reliance::{Reliance, Tracker};
 use crate::access;
 use crate::activity::Record;
 use crate::app::App;
@@ -54,6 +56,8 @@ pub struct Caller {
     /// When its head came.
     pub asked: Instant,
     pub unverified: Unverified,
+    /// That of its sessions which have ended.
+    reliance: Arc<Mutex<Reliance>>,
 }
 
 impl FromRequestParts<Arc<App>> for Caller {
@@ -81,6 +85,7 @@ impl FromRequestParts<Arc<App>> for Caller {
             is_spare,
             asked: Instant::now(),
             unverified,
+            reliance: Arc::default(),
         })
     }
 }
@@ -132,6 +137,8 @@ impl Caller {
             app: self.app.clone(),
             client: self.client(verify),
             unverified: self.unverified.clone(),
+            tracker: Tracker::new(),
+            reliance_of_request: self.reliance.clone(),
         })
     }
 
@@ -179,6 +186,8 @@ pub struct Session {
     app: Arc<App>,
     client: Client,
     unverified: Unverified,
+    pub tracker: Tracker,
+    reliance_of_request: Arc<Mutex<Reliance>>,
 }
 
 /// What a session yields.
@@ -243,7 +252,7 @@ impl Session {
             true => self.client.steer_within(request, grammar).boxed(),
             false => self.client.generate(request).map(SteeredEvent::Session).boxed(),
         };
-        self.started = Some((events, record));
+        (self.started, self.tracker) = (Some((events, record)), Tracker::new());
         Ok(())
     }
 
@@ -252,17 +261,48 @@ impl Session {
             self.start().await?;
         }
         let (events, record) = self.started.as_mut().expect("it has been started");
-        let event = match self.turn.allow(events.next()).await?.ok_or_else(ApiError::stopping)? {
+        let mut event = match self.turn.allow(events.next()).await?.ok_or_else(ApiError::stopping)? {
             SteeredEvent::Choose(choice) => return Ok(Event::Choose(choice)),
             SteeredEvent::Session(event) => event,
         };
         record.note(&event);
-        match &event {
+        self.tracker.note(&event, &self.app.liars);
+        match &mut event {
             SessionEvent::Route(_) => self.turn.on_chain(),
-            SessionEvent::Unverified(spans) => self.unverified.extend(spans),
+            // A notice names all that the answer's end will.
+            SessionEvent::Unverified(spans) => {
+                self.unverified.extend(spans);
+                *spans = self.unverified.spans();
+            }
+            SessionEvent::Done(_) => self.join_results()?,
             _ => {}
         }
         translate(event, self.client.verifies())
+    }
+
+    /// For an answer that the gateway ends before the session does. Fails if its tokens are known by now not to be trusted.
+    pub fn end_early(&mut self) -> Result<(), ApiError> {
+        let (events, _) = self.started.as_mut().expect("it has given a token");
+        // The session may be ahead of its reader.
+        while let Some(event) = tokio::task::unconstrained(events.next()).now_or_never().flatten() {
+            match event {
+                SteeredEvent::Session(SessionEvent::Liar(peer)) => self.app.liars.name(peer),
+                SteeredEvent::Session(SessionEvent::Failed(
+                    error @ (GenerateError::Disproved | GenerateError::Contradicted { .. }),
+                )) => return Err(error.into()),
+                _ => {}
+            }
+        }
+        self.app.liars.check(&self.tracker.reliance)?;
+        self.join_results()
+    }
+
+    /// Adds its results to those that its request has had, unless these are no longer to be trusted.
+    fn join_results(&self) -> Result<(), ApiError> {
+        let mut earlier = self.reliance_of_request.lock().expect("nothing panics with the lock");
+        self.app.liars.check(&earlier)?;
+        earlier.extend(&self.tracker.reliance);
+        Ok(())
     }
 
     /// Sets the outcome under which the metrics will count it, for when the gateway ends it early.
@@ -287,9 +327,7 @@ fn translate(event: SessionEvent, is_verified: bool) -> Result<Event, ApiError> 
         SessionEvent::Failed(error) => return Err(error.into()),
         SessionEvent::Route(chain) => chain_notice("route", &chain),
         SessionEvent::Witness(chain) => chain_notice("witness", &chain),
-        SessionEvent::Unverified(spans) => {
-            json!({"event": "unverified", "blocks": unverified::as_json(&spans)})
-        }
+        SessionEvent::Unverified(spans) => unverified::notice(&spans),
         SessionEvent::Trip { .. } => return Ok(Event::Counted),
         SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
