@@ -65,12 +65,13 @@ pub async fn answer(
     let at_once = caller.charge_taps(order::longest(&prompts), prompts.len(), verify)?;
 
     let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
+    let stall_timeout = caller.app.options.stall_timeout;
     let start = move |index: usize| {
         let request = Request::tap(prompts[index].clone(), blocks);
         caller.tap(index, Request { interventions: interventions.clone(), ..request }, verify)
     };
     let answer = async move {
-        batch::collect(poolers.len(), at_once, start, |index, activations| {
+        batch::collect(poolers.len(), at_once, stall_timeout, start, |index, activations| {
             poolers[index].push(&model, &activations);
             Ok(())
         })

@@ -146,7 +146,7 @@ pub async fn generate_with<R: Reply>(
     charge.add(prompt_bytes(&order, at_once))?;
     let attempt = caller.app.retries.begin(caller.cache_scope, &order.prompts).await;
     let order = Arc::new(order);
-    let steps = batch::run(count, at_once, {
+    let steps = batch::run(count, at_once, caller.app.options.stall_timeout, {
         let (caller, order) = (caller.clone(), order.clone());
         let stems = generation::Stems::of(&order.prompts, order.n);
         move |choice| {

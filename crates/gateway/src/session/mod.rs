@@ -3,6 +3,7 @@
 //! It holds one of the gateway's places, is counted in the metrics, and ends when the gateway stops.
 
 pub mod batch;
+mod head_start;
 pub mod reliance;
 pub mod retries;
 
