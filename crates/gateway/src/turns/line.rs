@@ -242,7 +242,9 @@ impl Line {
             false if party.signals.len() <= FEW => true,
             true if self.most_spare().is_some_and(|most| self.open(true) >= most) => false,
             _ => {
-                let starting = self.parties.values().flat_map(|party| party.at(Stage::Starting).values());
+                // Peers read other prompts before a spare one.
+                let rivals = self.parties.values().filter(|other| party.is_spare || !other.is_spare);
+                let starting = rivals.flat_map(|party| party.at(Stage::Starting).values());
                 let with_next = starting
                     .chain([&next])
                     .map(|size| size.prompt_tokens)
@@ -338,6 +340,16 @@ mod tests {
         let alice = join(&mut line, &Account::new("alice"), false, 100);
         run(&mut line, &alice[..FEW]);
         assert_eq!(started(&alice), 2 * FEW);
+    }
+
+    #[test]
+    fn nor_do_spare_prompts_that_are_being_read() {
+        let mut line = shared();
+        let spare = join(&mut line, &Account::new("bob"), true, 2);
+        let alice = join(&mut line, &Account::new("alice"), false, 100);
+        assert_eq!([started(&spare), started(&alice)], [2, FEW]);
+        alice[..FEW].iter().for_each(|place| line.advance(&place.0, None));
+        assert_eq!(started(&alice), FEW + line.capacity.peers);
     }
 
     #[test]
