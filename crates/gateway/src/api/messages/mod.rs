@@ -6,7 +6,7 @@ mod tools;
 use axum::Json;
 use axum::response::Response;
 use axum::response::sse::Event;
-use relay_chat::ThoughtBudget;
+use relay_chat::{ResponseFormat, ThoughtBudget};
 use serde_json::{Value, json};
 
 use self::input::read_chat;
@@ -35,7 +35,8 @@ pub struct Message {
     model: String,
     created: u64,
     prompt_tokens: u32,
-    may_think: bool,
+    /// Whether a sign of life that comes before any block opens one of thoughts, and not of text.
+    waits_in_thoughts: bool,
     output: Output,
 }
 
@@ -61,7 +62,9 @@ impl Reply for Message {
             model: served.model.info().name.clone(),
             created: chat.created,
             prompt_tokens: order.prompts[0].len() as u32,
-            may_think: order.format.may_think(),
+            // Anthropic's library parses each block of text by the format, and a call may come in its place.
+            waits_in_thoughts: order.format.may_think()
+                || !matches!(chat.response_format, ResponseFormat::Text) && !chat.tools.is_empty(),
             output: Output::new(format!("toolu_{id:016x}")),
         };
         Ok((order, message))
@@ -82,7 +85,7 @@ impl Reply for Message {
 
     /// Anthropic's libraries swallow a `ping`, so Claude Code hangs up after ten minutes of those.
     fn sign_of_life(&mut self, _: usize) -> Vec<Event> {
-        self.output.add_nothing(self.may_think).into_iter().flat_map(events).collect()
+        self.output.add_nothing(self.waits_in_thoughts).into_iter().flat_map(events).collect()
     }
 
     fn end(&mut self) -> Vec<Event> {
