@@ -3,11 +3,12 @@
 import json
 import socket
 import urllib.parse
+import warnings
 
 import pytest
 from actor import ESSAY
-from harness import MODEL, PATIENCE, request, run
-from relay_chain import Add, Client, RelayError, UnverifiedWarning
+from harness import MODEL, PATIENCE, Swarm, request, run
+from relay_chain import Add, Client, CutWarning, RelayError, UnverifiedWarning
 
 
 def ask_as_nginx_does(gateway, max_tokens):
@@ -107,6 +108,24 @@ def test_the_python_client_refuses_tools_whose_calls_it_would_drop(actor):
 def test_the_python_client_raises_where_a_chat_ends_with_the_kv_cache(swarm):
     swarm.serve("0..8", "--cache-positions 128")
     client, chat = Client(swarm.gateway().url), [{"role": "user", "content": "Hi"}]
-    assert client.generate(chat, 20) and client.generate(chat, None)
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", CutWarning)
+        assert client.generate(chat, 20) and client.generate("Hi", 20) and client.generate("Hi", 0, echo=True)
+        assert client.generate("Hi", None, logit_bias={ord("a"): 100}, stop="a") == ""
+    for prompt, no_limit in [(chat, {"max_tokens": None}), ("Hi", {"max_tokens": None}), ("Hi", {"n_predict": -1})]:
+        with pytest.warns(CutWarning, match="cut short"):
+            assert client.generate(prompt, **no_limit)
     with pytest.raises(RelayError, match="before 500 tokens"):
         client.generate(chat, 500)
+
+
+def test_the_python_client_counts_blocks_by_the_model_that_answers(gateway):
+    client = Client(gateway.url)
+    assert len(client.hidden_states("Hi")) == 8
+    with Swarm("seeded:10") as deeper:
+        deeper.serve("0..10")
+        # As if that gateway had come back at the same address.
+        client.url = deeper.gateway().url
+        steered = lambda block: client.score("Hi", interventions=[Add(block, [1.0] * client.model["width"])]).tolist()
+        assert len(client.hidden_states("Hi")) == 10 and steered(-1) == steered(9) != steered(7)
+        assert client.hidden_states("Hi", -1).tolist() == client.hidden_states("Hi", 9).tolist()

@@ -6,7 +6,8 @@
 """
 
 from .arguments import RelayError
-from .client import Client, OverruledWarning
+from .caveats import CutWarning, OverruledWarning
+from .client import Client
 from .interventions import Add, Intervention, Replace
 from .operating import Usage, read_batch, usage, write_batch
 from .verifying import UnverifiedWarning
@@ -14,6 +15,7 @@ from .verifying import UnverifiedWarning
 __all__ = [
     "Add",
     "Client",
+    "CutWarning",
     "Intervention",
     "OverruledWarning",
     "RelayError",

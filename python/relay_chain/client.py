@@ -10,15 +10,14 @@ import os
 import urllib.error
 import urllib.parse
 import urllib.request
-import warnings
 from collections.abc import Iterable, Mapping
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, Literal, Union, overload
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import verifying
+from . import caveats, verifying
 from .arguments import (
     CHAT_OPTIONS,
     LIMITS,
@@ -47,10 +46,6 @@ STATE_BYTES_AT_ONCE = 120 << 20
 DEFAULT_TOKENS = 64
 
 
-class OverruledWarning(UserWarning):
-    """The `response_format` forbade what the model would have written, so the text may have values that it did not mean."""
-
-
 class Client:
     """A connection to `relay gateway` or `relay up`.
 
@@ -65,9 +60,9 @@ class Client:
         self.url = url.rstrip("/").removesuffix("/v1")
         self.api_key = api_key or os.environ.get("RELAY_API_KEY")
 
-    @cached_property
+    @property
     def model(self) -> dict[str, Any]:
-        """The swarm's model: its `id`, `blocks`, `width`, `vocabulary` and `context_length`."""
+        """The swarm's model: its `id`, `blocks`, `width`, `vocabulary` and `context_length`. It is asked for each time, since a gateway may come back with another."""
         return dict(self._json("/v1/models")["data"][0])
 
     def tokenize(self, prompt: Prompt, **options: Any) -> list[int]:
@@ -101,7 +96,8 @@ class Client:
         """The text that follows `prompt`, or a list of `n` texts if `n` is over 1.
 
         It has at most 64 tokens, unless `max_tokens` or another name for it, such as `max_new_tokens`, says otherwise.
-        `max_tokens=None` sets no limit. After chat messages the text is the answer, without the model's thoughts.
+        `max_tokens=None` sets no limit, and a text that is cut all the same gives a `CutWarning`.
+        After chat messages the text is the answer, without the model's thoughts.
         """
         refuse(options, ["functions", "logprobs", "stream", "tools"], "generate() returns only text; use the `openai` package")
         if max_tokens not in (..., None):
@@ -209,22 +205,23 @@ class Client:
             how.get("add_generation_prompt") is not False or how.get("continue_final_message")
         ):
             choices = self._json("/v1/chat/completions", messages=items, **how, **options)["choices"]
+            texts = [choice["message"]["content"] or "" for choice in choices]
+        else:
+            choices = self._json("/v1/completions", prompt=tokens, **options)["choices"]
+            texts = [choice["text"] for choice in choices]
+        limit = min((options[name] for name in ["max_tokens", *LIMITS] if options.get(name) is not None and options[name] >= 0), default=None)
+        for choice in (choice for choice in choices if choice["finish_reason"] == "length"):
+            if limit is None:
+                caveats.warn(f"choice {choice['index']} is cut short, since the context or the swarm's KV caches ended", caveats.CutWarning)
             # A chat's limit is only a cap, to the gateway.
-            limit = min((options[name] for name in ["max_tokens", *LIMITS] if (options.get(name) or 0) > 0), default=0)
-            if any(choice["finish_reason"] == "length" and len(choice["token_ids"]) < limit for choice in choices):
+            elif len(choice["token_ids"]) < limit:
                 raise RelayError(f"the context or the swarm's KV caches ended before {limit} tokens", "context_length_exceeded")
-            return [choice["message"]["content"] or "" for choice in choices]
-        return [choice["text"] for choice in self._json("/v1/completions", prompt=tokens, **options)["choices"]]
+        return texts
 
     def _json(self, path: str, **fields: Any) -> Any:
         answer = json.loads(self._send(path, fields or None))
         # A slow answer's header has gone out before its end, and so may name too few.
-        spans = {tuple(span) for part in [answer, *answer.get("choices", [])] for span in part.get("unverified_blocks", [])}
-        verifying.warn_of(", ".join(f"{start}..{end}" for start, end in sorted(spans)))
-        for choice in answer.get("choices", []):
-            if places := choice.get("overruled_tokens"):
-                message = f"the format overruled the model at tokens {places} of choice {choice['index']}"
-                warnings.warn_explicit(message, OverruledWarning, "relay_chain", 0)
+        caveats.warn_of(answer)
         return answer
 
     def _send(self, path: str, body: Options | None) -> bytes:

@@ -23,9 +23,9 @@ def with_default(request: Options) -> Options:
     return request | {"verify": word in ON}
 
 
-def warn_of(blocks: str) -> None:
+def warn_of(blocks: str, subject: str = "") -> None:
     """Passes on the gateway's header `Unverified-Blocks`."""
     if blocks:
-        message = f"blocks {blocks} were not verified, so one peer could have changed this result"
+        message = f"{subject}blocks {blocks} were not verified, so one peer could have changed this result"
         # With no registry, Python shows it for every result, and not only for the first.
         warnings.warn_explicit(message, UnverifiedWarning, "relay_chain", 0)
