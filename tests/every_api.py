@@ -5,7 +5,9 @@ It is a program, so that it can run in the gateway's network namespace.
 
 import json
 import os
+import subprocess
 import sys
+import tempfile
 import urllib.request
 import warnings
 
@@ -14,6 +16,7 @@ import ollama
 import openai
 import pytest
 import relay_chain
+from harness import RELAY
 
 FIELD, HEADER = "unverified_blocks", "unverified-blocks"
 HI = [{"role": "user", "content": "Hi"}]
@@ -27,6 +30,7 @@ def by_openai(url):
     yield "chat", client.chat.completions.create(messages=HI, logprobs=True, **ask)
     with client.chat.completions.stream(messages=HI, **ask) as stream:
         yield "streamed chat", [event.chunk for event in stream if event.type == "chunk"][-1]
+        yield "chat that was put together", stream.get_final_completion().choices[0].message
     yield "response", (response := client.responses.create(input="Hi", **ask))
     yield "stored response", client.responses.retrieve(response.id)
     with client.responses.stream(input="Hi", **ask) as stream:
@@ -40,6 +44,7 @@ def by_anthropic(url):
     yield "message", client.messages.create(**ask)
     with client.messages.stream(**ask) as stream:
         yield "streamed message", [event for event in stream if event.type == "message_delta"][-1]
+        yield "message that was put together", stream.get_final_message().usage.output_tokens_details
 
 
 def post(url, **body):
@@ -57,7 +62,17 @@ def check_our_own_client(url):
     client.score("Hi you")
 
 
+def check_a_batch(url):
+    with tempfile.TemporaryDirectory() as folder:
+        relay_chain.write_batch(f"{folder}/in", {"hi": {"messages": HI}})
+        said = subprocess.run([RELAY, "batch", "in", "out", "--gateway", url], cwd=folder, text=True, capture_output=True, check=True)
+        assert "not verified in 1 answer" in said.stderr
+        with pytest.warns(relay_chain.UnverifiedWarning, match="`hi`: blocks 4..8"):
+            relay_chain.read_batch(f"{folder}/out")
+
+
 def main(url):
+    check_a_batch(url)
     check_our_own_client(url)
     told = {name: getattr(answer, FIELD, None) for name, answer in [*by_openai(url), *by_anthropic(url)]}
     # Ollama's client drops the fields that it does not know, so it only has to accept them.

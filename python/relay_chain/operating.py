@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from . import caveats
 from .client import Client
 
 
@@ -48,13 +49,16 @@ def write_batch(path: str | os.PathLike[str], bodies: Mapping[str, Mapping[str, 
 
 
 def read_batch(path: str | os.PathLike[str]) -> dict[str, dict[str, Any]]:
-    """The body of each answer that `relay batch` has written so far, by its `custom_id`."""
+    """The body of each answer that `relay batch` has written so far, by its `custom_id`. It warns as a `Client` does."""
     *lines, last = Path(path).read_bytes().split(b"\n")
     answers = [json.loads(line) for line in lines if line.strip()]
     # The last one may still be being written.
     with contextlib.suppress(ValueError):
         answers.append(json.loads(last))
-    return {answer["custom_id"]: answer["response"]["body"] for answer in answers}
+    bodies = {answer["custom_id"]: answer["response"]["body"] for answer in answers}
+    for custom_id, body in bodies.items():
+        caveats.warn_of(body, f"`{custom_id}`: ")
+    return bodies
 
 
 def _as_json(value: object) -> object:

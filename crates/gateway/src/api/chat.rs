@@ -5,7 +5,7 @@ use relay_chat::{CallPiece, Chat, ResponseFormat, ToolCall, ToolChoice};
 use serde_json::{Value, json};
 
 use super::completions::Frame;
-use super::reply::{Reply, data};
+use super::reply::{Reply, add_caveats, data};
 use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Order, Piece, Token};
@@ -96,6 +96,8 @@ impl Reply for ChatCompletion {
     fn piece(&mut self, index: usize, piece: Piece) -> Vec<Event> {
         let (mut choice, mut calls_made) = (self.choice(index, &piece), self.calls_made[index]);
         let delta = &mut choice["delta"];
+        // OpenAI's library puts a stream together from its deltas alone.
+        add_caveats(delta, &piece);
         delta["content"] = piece.parts.text.into();
         add_thoughts(delta, &piece.parts.thoughts);
         let mut calls: Vec<Value> = Vec::new();

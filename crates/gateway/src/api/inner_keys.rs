@@ -23,7 +23,8 @@ struct Kind {
 }
 
 const MESSAGE: Kind = Kind {
-    known: "role content name tool_calls tool_call_id tool_name reasoning_content reasoning thinking type id status",
+    known: "role content name tool_calls tool_call_id tool_name reasoning_content reasoning thinking type id status \
+            unverified_blocks overruled_tokens",
     refused: "image image_url",
     stand_ins: ("content", "text parts contents message prompt value output result arguments summary"),
 };

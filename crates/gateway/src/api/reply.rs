@@ -391,10 +391,16 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
     object["token_ids"] = piece.tokens.iter().map(|token| token.id).collect();
     if let Some(end) = &piece.end {
         (object["seed"], object["digest"]) = (end.seed.into(), end.digest.to_string().into());
-        end.unverified.add_to(object);
-        if !end.overruled.is_empty() {
-            object["overruled_tokens"] = json!(end.overruled);
-        }
+    }
+    add_caveats(object, piece);
+}
+
+/// Adds what a caller must know before it trusts a choice that has ended, if there is anything.
+pub fn add_caveats(object: &mut Value, piece: &Piece) {
+    let Some(end) = &piece.end else { return };
+    end.unverified.add_to(object);
+    if !end.overruled.is_empty() {
+        object["overruled_tokens"] = json!(end.overruled);
     }
 }
 

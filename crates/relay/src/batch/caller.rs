@@ -14,6 +14,7 @@ use ureq::{Agent, http};
 use url::Url;
 
 use super::answers;
+use super::caveats::Caveats;
 use super::lookout::Lookout;
 use super::requests::{Failure, Needs, Request};
 use crate::failure::{BadInput, NoHolder};
@@ -46,6 +47,7 @@ pub struct Answer {
     pub line: String,
     /// The request's fields that the gateway does not know.
     pub ignored: Option<String>,
+    pub caveats: Caveats,
 }
 
 #[derive(Deserialize)]
@@ -187,7 +189,11 @@ fn answer(request: &Request, response: &Response<Vec<u8>>) -> Result<Answer, Fai
     let body: &RawValue = serde_json::from_slice(response.body())
         .map_err(|error| request.failure(format!("its answer is not JSON: {error}"), false))?;
     let ignored = response.headers().get("ignored-fields").and_then(|names| names.to_str().ok());
-    Ok(Answer { line: answers::line(request, body), ignored: ignored.map(String::from) })
+    Ok(Answer {
+        line: answers::line(request, body),
+        ignored: ignored.map(String::from),
+        caveats: Caveats::of(body.get()),
+    })
 }
 
 fn check_access(response: &Response<Vec<u8>>) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod caller;
+mod caveats;
 mod lookout;
 mod requests;
 
@@ -17,6 +18,7 @@ use url::Url;
 
 use self::answers::Answers;
 use self::caller::{Answer, Caller};
+use self::caveats::Caveats;
 use self::requests::{Failure, Request};
 use crate::failure::BadInput;
 use crate::flags;
@@ -83,7 +85,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     progress.bar.reset_eta();
     progress.advance(0)?;
 
-    let mut awaited = open.len();
+    let (mut awaited, mut caveats) = (open.len(), Caveats::default());
     let (outcomes, mut ignored) = (ask_all(&caller, open, args.parallel.into()), BTreeSet::new());
     while awaited > 0 {
         progress.redraw(&caller.hindrance());
@@ -106,10 +108,14 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             .with_context(cannot_write)?;
         failures.into_iter().try_for_each(|failure| progress.fail(failure))?;
         progress.advance(come.len())?;
+        come.iter().for_each(|answer| caveats.add(answer.caveats));
         for names in
             come.into_iter().filter_map(|it| it.ignored).filter(|names| ignored.insert(names.clone()))
         {
             progress.bar.suspend(|| output.warn(format_args!("the gateway ignores these fields: {names}")));
+        }
+        if awaited == 0 || end.is_err() {
+            progress.bar.suspend(|| caveats.warn(output));
         }
         end.context("the batch has stopped, and the same command goes on from here")?;
     }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use self::input::read_chat;
 use super::output::{Change, Item, Output};
-use super::reply::{Reply, add_proof, typed};
+use super::reply::{Reply, add_caveats, add_proof, typed};
 use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Usage};
@@ -93,6 +93,13 @@ impl Reply for Message {
         let delta = json!({"stop_reason": message["stop_reason"], "stop_sequence": message["stop_sequence"]});
         let mut last = json!({"delta": delta, "usage": message["usage"]});
         add_proof(&mut last, &self.output.whole);
+        // Of this event, Anthropic's library keeps only the fields that it knows. This one is an object, and is kept whole.
+        let mut details = Value::Null;
+        add_caveats(&mut details, &self.output.whole);
+        if let Some(end) = self.output.whole.end.as_ref().filter(|_| !details.is_null()) {
+            details["thinking_tokens"] = end.usage.thought.into();
+            last["usage"]["output_tokens_details"] = details;
+        }
         vec![typed("message_delta", last), typed("message_stop", json!({}))]
     }
 
