@@ -333,3 +333,11 @@ def test_answers_have_all_that_the_libraries_types_and_codex_require(striver):
     [model] = striver.anthropic.models.list().data
     type(model).model_validate(model.to_dict())
     assert [*map(int, json.load(request(f"{striver.url}/api/version"))["version"].split("."))] >= [0, 13, 4]
+
+
+@pytest.mark.parametrize("path, own", [("generate", "prompt"), ("chat", "messages"), ("embed", "input"), ("embeddings", "prompt")])
+def test_ollama_s_paths_take_no_other_path_s_text_for_a_wish_to_load_the_model(striver, path, own):
+    assert "error" not in post(striver, f"/api/{path}", keep_alive=0)
+    for name, value in {"prompt": "a", "input": "a", "messages": HELLO}.items():
+        if name != own:
+            assert post(striver, f"/api/{path}", **{name: value})["error"].startswith(f"`{name}`")

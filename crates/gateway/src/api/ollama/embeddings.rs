@@ -4,7 +4,7 @@ use axum::response::Response;
 use relay_model::Model;
 use serde_json::{Value, json};
 
-use super::is_empty;
+use super::asks_for_nothing;
 use crate::api::embeddings::{self, Encoding};
 use crate::api::{Fields, order};
 use crate::error::ApiError;
@@ -43,8 +43,7 @@ fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Result<Ve
         fields.take::<Value>(name)?;
     }
     let is_cut_to_fit = fields.take("truncate")?.unwrap_or(true);
-    // Programs ask for nothing to have the model loaded.
-    if fields.peek(field).is_none_or(is_empty) {
+    if asks_for_nothing(fields, field)? {
         return fields.take::<Value>(field).map(|_| Vec::new());
     }
     order::prompts_cut_to(

@@ -40,8 +40,7 @@ pub fn routes() -> Router<Arc<App>> {
 }
 
 async fn create<const IS_CHAT: bool>(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
-    // Programs ask for nothing to have the model loaded.
-    if fields.peek(if IS_CHAT { "messages" } else { "prompt" }).is_none_or(is_empty) {
+    if asks_for_nothing(&fields, if IS_CHAT { "messages" } else { "prompt" })? {
         let served = &caller.app.served;
         served.check_name(&fields.take::<String>("model")?.unwrap_or_default())?;
         return Ok(Json(Answering::<IS_CHAT>::new(served, 0).loaded()).into_response());
@@ -49,6 +48,19 @@ async fn create<const IS_CHAT: bool>(caller: Caller, mut fields: Fields) -> Resu
     let is_streamed = fields.take("stream")?.unwrap_or(true);
     fields.put("stream", is_streamed.into());
     reply::generate::<Answering<IS_CHAT>>(caller, fields).await
+}
+
+/// Programs ask for nothing to have the model loaded. One that has its text in another path's field, and not in `own`, does not mean that.
+fn asks_for_nothing(fields: &Fields, own: &str) -> Result<bool, ApiError> {
+    match [own, "messages", "prompt", "input"]
+        .into_iter()
+        .find(|name| !fields.peek(name).is_none_or(is_empty))
+    {
+        Some(name) if name != own => {
+            Err(ApiError::bad_field(name, format_args!("this path takes its text in `{own}`")))
+        }
+        found => Ok(found.is_none()),
+    }
 }
 
 /// Whether the answer returns its conversation's tokens as `context`, and the request may go on from such tokens.
