@@ -17,4 +17,4 @@ no web page, and underscores around several words that begin in lower case are s
 **Test.** Those of `markdown.rs`, and `test_a_list_shows_the_numbers_that_were_written` in `tests/test_dashboard_faults.py`.
 
 **Cost.** `_very good_` and `[the manual](README.md)` show their signs. `長さ*幅*高さ` cannot be told from stress, nor `> 5` from a quotation, so both are
-still formatted.
+still formatted, until [the default was turned round](dashboard-drops-signs-and-indentation.md).

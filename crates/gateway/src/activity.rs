@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use relay_protocol::{NodeId, SessionEvent, Span, Stall};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use crate::error::ApiError;
@@ -33,7 +33,14 @@ struct State {
 #[derive(Default)]
 struct Open {
     chain: Vec<(NodeId, Span)>,
+    witnesses: Vec<(NodeId, Span)>,
     stall: Option<Stall>,
+}
+
+impl Open {
+    fn peers(&self) -> FxHashSet<NodeId> {
+        self.chain.iter().chain(&self.witnesses).map(|&(peer, _)| peer).collect()
+    }
 }
 
 /// One second of all sessions together.
@@ -54,7 +61,7 @@ pub struct Summary {
     /// Since the gateway started. `None` until a session has had drafts.
     tokens_a_trip: Option<f32>,
     seconds: VecDeque<Second>,
-    /// How many sessions pass each peer.
+    /// How many sessions each peer is a hop or a witness of.
     #[serde(skip)]
     pub passing: FxHashMap<NodeId, usize>,
 }
@@ -88,7 +95,7 @@ impl Activity {
     pub fn summary(&self) -> Summary {
         let state = self.state();
         let mut passing = FxHashMap::default();
-        for &(peer, _) in state.sessions.values().flat_map(|open| &open.chain) {
+        for peer in state.sessions.values().flat_map(Open::peers) {
             *passing.entry(peer).or_default() += 1;
         }
         let (sessions, repairs) = (state.sessions.len(), self.metrics.repairs.get());
@@ -169,8 +176,9 @@ impl Record {
                 let is_repair = self.tokens > 0;
                 tracing::info!(parent: &self.log, hops = chain.len(), is_repair, "routed");
                 metrics.repairs.inc_by(is_repair.into());
-                self.change(|open| open.chain.clone_from(chain));
+                self.change(|open| (open.chain, open.witnesses) = (chain.clone(), Vec::new()));
             }
+            SessionEvent::Witness(ref chain) => self.change(|open| open.witnesses.clone_from(chain)),
             SessionEvent::Stalled(stall) => {
                 tracing::info!(parent: &self.log, ?stall, "stalled");
                 metrics.count_stall(stall);

@@ -1,18 +1,17 @@
 //! Markdown's events, with the characters put back that it would swallow and that the model did not mean as markup.
 //!
-//! A model writes `2*3*4`, `__init__` and `C:\Users\*.txt` without escapes. Where a mark may be either, it is shown: a stray
-//! asterisk can be read past, but 234 is another number.
+//! A model writes `2*3*4`, `__init__` and `C:\Users\*.txt` without escapes. So a mark is shown unless it is [clearly markup](super::stress):
+//! a stray asterisk can be read past, but 234 is another number. Backslashes and indentation are always shown.
 
 use std::ops::Range;
 
 use pulldown_cmark::{CodeBlockKind, Event, LinkType, Tag, TagEnd};
 
-/// What a model may escape on purpose. A backslash before any other sign is LaTeX's, a pattern's or a path's.
-const ESCAPED: [char; 7] = ['*', '_', '|', '#', '~', '`', '$'];
+use super::stress::{self, Stress};
 
 /// `events` are those of `text`, each with its place there.
 pub fn restore<'a>(text: &'a str, events: impl Iterator<Item = (Event<'a>, Range<usize>)>) -> Vec<Event<'a>> {
-    let mut reader = Reader { text, shown: Vec::new(), read: 0, open: Vec::new(), word: (0, false) };
+    let mut reader = Reader { text, shown: Vec::new(), read: 0, open: Vec::new(), margin: 0 };
     events.for_each(|(event, place)| reader.take(event, place));
     reader.show_definitions(text.len());
     reader.shown
@@ -24,8 +23,8 @@ struct Reader<'a> {
     /// How far the events so far account for the text.
     read: usize,
     open: Vec<Element>,
-    /// Where the last word with a backslash ends, and whether it means its backslashes.
-    word: (usize, bool),
+    /// How much of the present paragraph's indentation is that of the lists and quotations around it.
+    margin: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,12 +32,13 @@ enum Element {
     Markup,
     /// Its content is as it was written.
     Code,
+    /// The same, but Markdown takes one indentation off each line.
+    Indented,
+    Cell,
     /// Its marks are shown in its place. Those that begin it have so many bytes.
     Text(usize),
-    /// A link such as `[1]`, whose brackets are shown within it.
-    Citation,
-    /// A paragraph that Markdown takes for a heading, since its last line is a sign such as `=`.
-    Underlined,
+    /// Its marks are shown within it, as the brackets of the link `[1]` are.
+    Marked(usize),
 }
 
 impl<'a> Reader<'a> {
@@ -47,18 +47,24 @@ impl<'a> Reader<'a> {
         if let Event::End(end) = event {
             return self.close(end, place);
         }
-        if self.open.last() == Some(&Element::Code) {
+        if matches!(self.open.last(), Some(Element::Code | Element::Indented)) {
+            if self.open.last() == Some(&Element::Indented)
+                && !source.starts_with('\n')
+                && self.is_at_line_start()
+            {
+                self.show("    ");
+            }
             self.read = place.end;
             return self.shown.push(event);
         }
         self.show_definitions(place.start);
         let is_escaped = self.read < place.start && self.text[..place.start].ends_with('\\');
         self.read = place.end;
+        self.show_indentation(&event, place.start - usize::from(is_escaped));
         match event {
             Event::Start(tag) => self.begin(tag, place),
             Event::Text(decoded) => {
-                self.show_comparison(place.start);
-                if is_escaped && self.means_backslash(place.start - 1) {
+                if is_escaped && !(source.starts_with('|') && self.open.contains(&Element::Cell)) {
                     self.show("\\");
                 }
                 // HTML is shown as text, and so are its entities.
@@ -72,29 +78,25 @@ impl<'a> Reader<'a> {
     }
 
     fn begin(&mut self, tag: Tag<'a>, place: Range<usize>) {
-        let is_in_a_word = self.before(place.start).is_some_and(|it| it.is_ascii_alphanumeric());
-        let source = &self.text[place.clone()];
+        let is_in_a_word = self.text[..place.start].ends_with(|it: char| it.is_ascii_alphanumeric());
+        let stressed = |bytes| match stress::judge(self.text, &place, bytes) {
+            Stress::Clear => Element::Markup,
+            Stress::Likely => Element::Marked(bytes),
+            Stress::Unlikely => Element::Text(bytes),
+        };
         let element = match &tag {
+            Tag::CodeBlock(CodeBlockKind::Indented) => Element::Indented,
             Tag::CodeBlock(_) | Tag::HtmlBlock => Element::Code,
-            Tag::Emphasis if !self.is_stressed(&place, 1) => Element::Text(1),
-            Tag::Strong if !self.is_stressed(&place, 2) => Element::Text(2),
-            Tag::Strikethrough if !self.text[place.start..].starts_with("~~") => Element::Text(1),
-            Tag::Link { link_type: LinkType::Shortcut, .. } => Element::Citation,
+            Tag::TableCell => Element::Cell,
+            Tag::Emphasis => stressed(1),
+            Tag::Strong => stressed(2),
+            Tag::Strikethrough => stressed(1 + usize::from(self.text[place.start..].starts_with("~~"))),
+            Tag::Link { link_type: LinkType::Shortcut, .. } => Element::Marked(1),
             // As in `rows[0][1]`.
             Tag::Link { link_type: LinkType::Reference, .. } if is_in_a_word => Element::Text(1),
-            // As in `handlers[i](x)` and `[1](2)`. Such a link would lead nowhere.
-            Tag::Link { link_type: LinkType::Inline, dest_url, .. } if !is_web(dest_url) => Element::Text(1),
-            Tag::Image { link_type: LinkType::Inline, dest_url, .. } if !is_web(dest_url) => Element::Text(2),
-            Tag::BlockQuote(_)
-                if [">", ">>"]
-                    .iter()
-                    .any(|it| source.trim_start().strip_prefix(it).is_some_and(is_compared)) =>
-            {
-                Element::Text(0)
-            }
-            Tag::Heading { .. } if source.trim_end().contains('\n') && last_word(source).len() < 3 => {
-                Element::Underlined
-            }
+            // As in `handlers[i](x)`, `[1](2)` and `vector<std::string>`. Such a link would lead nowhere.
+            Tag::Link { dest_url, .. } if !is_web(dest_url) => Element::Text(1),
+            Tag::Image { dest_url, .. } if !is_web(dest_url) => Element::Text(2),
             _ => Element::Markup,
         };
         if let Tag::CodeBlock(CodeBlockKind::Fenced(heading)) = &tag
@@ -108,24 +110,18 @@ impl<'a> Reader<'a> {
         self.read = place.start;
         match element {
             Element::Text(bytes) => self.show_up_to(place.start + bytes),
-            Element::Underlined => self.shown.push(Event::Start(Tag::Paragraph)),
             _ => self.shown.push(Event::Start(tag)),
         }
-        if element == Element::Citation {
-            self.show_up_to(place.start + 1);
+        if let Element::Marked(bytes) = element {
+            self.show_up_to(place.start + bytes);
         }
         self.open.push(element);
     }
 
-    fn close(&mut self, mut tag: TagEnd, place: Range<usize>) {
+    fn close(&mut self, tag: TagEnd, place: Range<usize>) {
         let (element, end) = (self.open.pop(), place.end);
         match (element, tag) {
-            (Some(Element::Underlined), _) => {
-                self.shown.push(Event::HardBreak);
-                self.show(last_word(&self.text[place]));
-                tag = TagEnd::Paragraph;
-            }
-            (Some(Element::Text(_) | Element::Citation), _) => self.show_up_to(end),
+            (Some(Element::Text(_) | Element::Marked(_)), _) => self.show_up_to(end),
             (_, TagEnd::Item | TagEnd::BlockQuote(_) | TagEnd::List(_)) => self.show_definitions(end),
             // Cells beyond the table's width, as when one holds `|x|`, join the last.
             (_, TagEnd::TableRow) if !self.unread(end).trim().trim_matches('|').is_empty() => {
@@ -141,60 +137,30 @@ impl<'a> Reader<'a> {
         self.read = self.read.max(end);
     }
 
-    /// Whether the marks of so many `bytes` at both ends of `place` stress words, and are no part of a formula, a pattern or a name.
-    fn is_stressed(&self, place: &Range<usize>, bytes: usize) -> bool {
-        let inner = &self.text[place.start + bytes..place.end - bytes];
-        let before = self.before(place.start).unwrap_or(' ');
-        // No power is written in Chinese, but a bold word may follow a number or a Latin name there.
-        let is_bold_prose = bytes == 2 && inner.starts_with(|it: char| it.is_alphabetic() && !is_operand(it));
-        // A quotation mark that follows a word closes a string.
-        let earlier = self.text[..place.start].trim_end_matches(['*', '_']).chars().nth_back(1);
-        let ends_a_value = "'\"%!".contains(before) && earlier.is_some_and(is_operand);
-        let follows_an_operand =
-            (is_operand(before) || ends_a_value || ")]}/\\".contains(before)) && !is_bold_prose;
-        let is_code = match &self.text[place.start..][..bytes] {
-            "__" => !inner.contains(char::is_whitespace),
-            "**" => inner.starts_with('/') && inner.ends_with('/'),
-            // As in `_private and other_`. A title or a sentence begins with a capital.
-            "_" if inner.starts_with(|it: char| it.is_ascii_lowercase()) && inner.contains(' ') => true,
-            _ => {
-                before == '.'
-                    || inner.starts_with([')', ']', '}', '.', ',', '/'])
-                    || self.text[place.end..].starts_with(is_operand)
-            }
+    /// Puts back the blank space before a paragraph's line, if `event` begins one `at`.
+    fn show_indentation(&mut self, event: &Event<'_>, at: usize) {
+        let is_inline = match event {
+            Event::Start(tag) => matches!(
+                tag,
+                Tag::Emphasis | Tag::Strong | Tag::Strikethrough | Tag::Link { .. } | Tag::Image { .. }
+            ),
+            _ => true,
         };
-        !follows_an_operand && !is_code
-    }
-
-    /// The character before `at`, beyond the marks of any outer stress.
-    fn before(&self, at: usize) -> Option<char> {
-        self.text[..at].chars().rev().take(4).find(|it| !"*_".contains(*it))
-    }
-
-    /// A word means all its backslashes, or none.
-    fn means_backslash(&mut self, at: usize) -> bool {
-        if at >= self.word.0 {
-            let start = self.text[..at].trim_end_matches(|it: char| !it.is_whitespace()).len();
-            let word = self.text[start..].split(char::is_whitespace).next().unwrap_or_default();
-            let is_pattern = |after: &str| {
-                after.strip_prefix("*.").is_some_and(|it| it.starts_with(char::is_alphanumeric))
-            };
-            let is_meant =
-                word.split('\\').skip(1).any(|after| !after.starts_with(ESCAPED) || is_pattern(after));
-            self.word = (start + word.len(), is_meant || word.contains(":\\"));
+        let is_first = match self.shown.last() {
+            Some(Event::SoftBreak | Event::HardBreak) => false,
+            Some(Event::Start(Tag::Paragraph | Tag::Item)) if is_inline => true,
+            _ => return,
+        };
+        let before = self.text[..at].rsplit(['\n', '\r']).next().unwrap_or_default();
+        if is_first {
+            self.margin = if self.open.len() > 1 || !before.trim().is_empty() { before.len() } else { 0 };
         }
-        self.word.1
+        let blank = before.trim_end_matches([' ', '\t']).len();
+        self.show(before.get(blank.max(self.margin)..).unwrap_or_default());
     }
 
-    /// Puts back the `>` of a line such as `>= 5`, if the line's text begins `at`.
-    fn show_comparison(&mut self, at: usize) {
-        let begins_a_line = matches!(
-            self.shown.last(),
-            Some(Event::Start(Tag::Paragraph) | Event::SoftBreak | Event::HardBreak)
-        );
-        if begins_a_line && is_compared(&self.text[at..]) {
-            self.show(&self.text[self.text[..at].trim_end_matches('>').len()..at]);
-        }
+    fn is_at_line_start(&self) -> bool {
+        !matches!(self.shown.last(), Some(Event::Text(text)) if !text.ends_with('\n'))
     }
 
     /// Lines such as `[1]: https://…` make no event.
@@ -233,19 +199,4 @@ impl<'a> Reader<'a> {
 
 pub fn is_web(address: &str) -> bool {
     address.starts_with("https://") || address.starts_with("http://")
-}
-
-/// Digits, and the letters of alphabets that have capitals. In Chinese, Japanese or Arabic, stress may begin with no space before it.
-fn is_operand(letter: char) -> bool {
-    letter.is_numeric() || letter.is_lowercase() || letter.is_uppercase()
-}
-
-/// Whether a `>` right before `text` means "more than".
-fn is_compared(text: &str) -> bool {
-    let number = text.strip_prefix(['-', '+', '.', '$', '€', '£']).unwrap_or(text);
-    text.starts_with('=') || number.starts_with(char::is_numeric)
-}
-
-fn last_word(text: &str) -> &str {
-    text.split_whitespace().next_back().unwrap_or_default()
 }

@@ -2,6 +2,7 @@
 
 import { stream } from "./api.js";
 import { $, html, write } from "./draw.js";
+import * as elsewhere from "./elsewhere.js";
 import * as history from "./history.js";
 import { Run, session } from "./session.js";
 import { AnswerTurn, NOTES, editedIn, isLeftOut, questionTurn } from "./turn.js";
@@ -9,6 +10,9 @@ import * as typed from "./typed.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
 const TOKENS_OF_NOISE = 16000;
+
+/** What a tab remembers in place of an id, once its user has asked for a new conversation. */
+const NEW = "new";
 
 const form = $("#ask");
 let model, page;
@@ -50,7 +54,8 @@ export function offerChat(picture, callbacks, isAsked) {
   $("#sabotage").hidden = !page.kill;
   if (model.chats) {
     write($("#try h2"), "Chat");
-    if (!isAsked) chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
+    const last = sessionStorage.getItem("chat");
+    if (!isAsked && last !== NEW) chat = find(last) ?? history.saved()[0] ?? chat;
     if (chat.messages.length > 0 && form.prompt.value === form.prompt.defaultValue) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
@@ -60,12 +65,12 @@ export function offerChat(picture, callbacks, isAsked) {
   }
   open(chat);
 
-  $("#clear").onclick = () => open(newChat());
+  $("#clear").onclick = openNew;
   $("#chats").onchange = ({ target }) => open(find(target.value) ?? newChat());
   $("#forget").onclick = () => {
     history.forget(chat.id);
     deleted.push({ ...chat, id: "" });
-    open(newChat());
+    openNew();
   };
   $("#undo").onclick = () => {
     open(deleted.pop());
@@ -78,7 +83,7 @@ export function offerChat(picture, callbacks, isAsked) {
   };
   form.onsubmit = (event) => {
     event.preventDefault();
-    if (running || !form.prompt.value.trim()) return;
+    if (isBusy() || !form.prompt.value.trim()) return;
     const content = form.prompt.value;
     if (model.chats) form.prompt.value = "";
     // The conversation may need the room.
@@ -88,9 +93,12 @@ export function offerChat(picture, callbacks, isAsked) {
   };
   history.watch((theirs) => {
     const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;
-    if (theirs?.follows && theirs.follows === chat.id && !hasOwnWork) open(theirs);
+    const isNext = theirs?.follows && theirs.follows === chat.id;
+    const endsOurs = !running && chat.messages.at(-1)?.note === NOTES.unfinished && theirs?.messages.length === chat.messages.length;
+    if (isNext && (!hasOwnWork || endsOurs)) open(theirs);
     else showControls();
   });
+  elsewhere.watch(showControls);
 }
 
 /** It has an `id` once it is saved. */
@@ -99,6 +107,8 @@ function newChat() {
 }
 
 const find = (wanted) => history.saved().find(({ id }) => id === wanted);
+/** Whether the conversation's last turn is still coming, in this tab or in another. */
+const isBusy = () => Boolean(running) || elsewhere.isAnswering(chat.id);
 const hasWords = ({ role, content, reasoning_content }) => role === "assistant" && Boolean(content || reasoning_content);
 
 const joined = (...texts) => [...new Set(texts.filter(Boolean))].join("\n\n");
@@ -117,12 +127,17 @@ function keepTyped() {
 function open(next) {
   rescue(...editedIn($("#talk")));
   chat = next;
-  sessionStorage.setItem("chat", chat.id);
+  if (chat.id) sessionStorage.setItem("chat", chat.id);
   for (const part of ["#talk", "#story", "#progress", "#unsaved"]) $(part).replaceChildren();
   Object.assign(session, { state: "idle", chain: [] });
   page.redraw();
   chat.messages.forEach((_, index) => show(index).finish?.(() => regenerate(index)));
   showControls();
+}
+
+function openNew() {
+  open(newChat());
+  sessionStorage.setItem("chat", NEW);
 }
 
 /** Adds the message with this index to the page. */
@@ -142,7 +157,7 @@ const regenerate = (index) => ask(chat.messages[index - 1].content, index - 1);
  * new one. It goes only if it has lost no more than its last turn, and once the new answer is whole.
  */
 async function ask(content, index) {
-  if (running) return;
+  if (isBusy()) return;
   running = new AbortController();
   const [before, cut] = [chat, chat.messages.slice(index)];
   const isBranch = model.chats && (cut.length > 2 || cut.some(hasWords));
@@ -158,6 +173,7 @@ async function ask(content, index) {
   chat.messages.push({ role: "assistant", content: "", reasoning_content: "", note: NOTES.unfinished });
   const turn = show(index + 1);
   if (!isBranch) save();
+  elsewhere.announce(chat.id);
   showControls();
 
   // A placeholder that is a word gives NaN, which JSON writes as null: the gateway's default.
@@ -169,6 +185,7 @@ async function ask(content, index) {
   if (isBranch && run.isWhole && cut.length === 2) chat.id = before.id;
   const isFruitless = isBranch && !run.isWhole && !hasWords(turn.message);
   if (!isFruitless) await save();
+  elsewhere.announce("");
   await turn.finish(() => regenerate(index + 1));
   running = null;
   if (isFruitless) {
@@ -197,7 +214,11 @@ function showControls() {
   $("#clear").hidden = $("#forget").hidden = !model.chats || chat.messages.length === 0;
   $("#undo").hidden = deleted.length === 0;
   for (const control of ["#chats", "#clear", "#forget", "#undo"]) $(control).disabled = Boolean(running);
-  $("#talk").classList.toggle("busy", Boolean(running));
+  $("#talk").classList.toggle("busy", isBusy());
+  const isElsewhere = isBusy() && !running;
+  $("#run").disabled = isElsewhere;
+  $("#talk").classList.toggle("elsewhere", isElsewhere);
+  $("#elsewhere").hidden = !isElsewhere;
   write($("#run"), running ? "Stop" : model.chats ? "Send" : "Run");
   keepTyped();
 }

@@ -3,8 +3,10 @@
 
 mod as_meant;
 mod excerpt;
+mod line_marks;
 mod markdown;
 mod numbers;
+mod stress;
 
 use std::sync::Arc;
 
@@ -25,7 +27,7 @@ use crate::options::Button;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
@@ -35,6 +37,7 @@ const FILES: [(&str, &str, &str); 16] = [
     ("/charts.js", "text/javascript", include_str!("charts.js")),
     ("/chat.css", "text/css", include_str!("chat.css")),
     ("/chat.js", "text/javascript", include_str!("chat.js")),
+    ("/elsewhere.js", "text/javascript", include_str!("elsewhere.js")),
     ("/history.js", "text/javascript", include_str!("history.js")),
     ("/turn.js", "text/javascript", include_str!("turn.js")),
     ("/typed.js", "text/javascript", include_str!("typed.js")),

@@ -25,6 +25,8 @@ const STALLS = {
     lacks === "holder" ? `Stalled: verifying needs one more holder of ${span(blocks)}` : `Stalled: no room in ${span(blocks)}`,
 };
 
+const newIn = (chain, before) => chain.filter((hop) => !before.some((old) => String(old) === String(hop)));
+
 /**
  * Writes an answer into `turn`. Of `page`, `redraw` is called whenever the session's chain or state changes, `name` says
  * what a peer is called, and `kill`, if the gateway allows that, kills one.
@@ -34,6 +36,9 @@ export class Run {
   tokens = 0;
   /** Whether the answer came to its end. */
   isWhole = false;
+  witnesses = [];
+  /** Set from a route until it is known whether its witnesses have changed too: to the hops that have. */
+  moves = null;
 
   constructor(model, page, turn, sabotages) {
     Object.assign(this, { model, page, turn, sabotages });
@@ -66,6 +71,7 @@ export class Run {
     for (let told = ""; ; await new Promise((resolve) => setTimeout(resolve, RETRY_MS))) {
       try {
         for await (const message of ask()) {
+          if (message.event !== "witness") this.onWitnesses([]);
           if (message.event) this.onNotice(message);
           else this.onChunk(message);
         }
@@ -80,6 +86,7 @@ export class Run {
 
   onNotice({ event, chain, peer, reason, blocks, lacks, done, total, left_s }) {
     if (event === "route") this.onRoute(chain);
+    if (event === "witness") this.onWitnesses(chain);
     if (event === "unverified") this.onUnverified(blocks);
     if (event === "liar") this.tell(`Dropped ${this.page.name(peer)}: its arithmetic is wrong`, "bad");
     if (event === "progress") this.showWait(`prefill: ${done} of ${count(total, "token")}`, done, total);
@@ -99,15 +106,23 @@ export class Run {
   }
 
   onRoute(chain) {
+    this.moves = newIn(chain, session.chain);
     if (this.tokens === 0) this.tell(`Routed through ${count(chain.length, "peer")}`);
-    else {
-      const fresh = chain.filter((hop) => !session.chain.some((old) => String(old) === String(hop)));
-      fresh.forEach(([name]) => session.replacements.add(name));
-      const moves = fresh.map(([name, ...blocks]) => `${this.page.name(name)} took over ${span(blocks)}`);
-      this.tell(`Repaired: ${moves.join(", ") || "replayed into the same peers"}`, "repair");
-      this.turn.message.repairs = (this.turn.message.repairs ?? 0) + 1;
-    }
+    else this.moves.forEach(([name]) => session.replacements.add(name));
     this.change({ chain });
+  }
+
+  /** They follow each route that has any. The same route comes again whenever they change. */
+  onWitnesses(witnesses) {
+    if (!this.moves) return;
+    const [hops, fresh, lost] = [this.moves, newIn(witnesses, this.witnesses), newIn(this.witnesses, witnesses)];
+    Object.assign(this, { witnesses, moves: null });
+    if (this.tokens === 0) return;
+    const said = (verb) => ([name, ...blocks]) => `${this.page.name(name)} ${verb} ${span(blocks)}`;
+    const moves = [...hops.map(said("took over")), ...fresh.map(said("now confirms"))];
+    if (moves.length === 0 && lost.length > 0) return this.tell(lost.map(said("no longer confirms")).join(", "), "bad");
+    this.tell(`Repaired: ${moves.join(", ") || "replayed into the same peers"}`, "repair");
+    this.turn.message.repairs = (this.turn.message.repairs ?? 0) + 1;
   }
 
   onChunk({ choices: [choice], seed, digest }) {
