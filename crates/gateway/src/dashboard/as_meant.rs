@@ -73,17 +73,20 @@ impl<'a> Reader<'a> {
             Event::HardBreak if source.starts_with('\\') => {
                 self.shown.extend([Event::Text("\\".into()), event])
             }
+            // These would lose the indentation of their further lines.
+            Event::InlineHtml(_) | Event::Code(_) if source.contains('\n') => self.show(source),
             other => self.shown.push(other),
         }
     }
 
     fn begin(&mut self, tag: Tag<'a>, place: Range<usize>) {
         let is_in_a_word = self.text[..place.start].ends_with(|it: char| it.is_ascii_alphanumeric());
-        let stressed = |bytes| match stress::judge(self.text, &place, bytes) {
-            Stress::Clear => Element::Markup,
-            Stress::Likely => Element::Marked(bytes),
-            Stress::Unlikely => Element::Text(bytes),
-        };
+        let stressed =
+            |bytes| match stress::judge(self.text, &place, bytes, self.open.contains(&Element::Cell)) {
+                Stress::Clear => Element::Markup,
+                Stress::Likely => Element::Marked(bytes),
+                Stress::Unlikely => Element::Text(bytes),
+            };
         let element = match &tag {
             Tag::CodeBlock(CodeBlockKind::Indented) => Element::Indented,
             Tag::CodeBlock(_) | Tag::HtmlBlock => Element::Code,

@@ -75,7 +75,7 @@ fn spaced<'a>(events: impl Iterator<Item = Event<'a>>) -> impl Iterator<Item = E
     let (mut begins_a_line, mut is_code) = (false, false);
     events.flat_map(move |event| {
         let is_spaced = matches!(&event, Event::Text(text)
-            if !is_code && (text.contains("  ") || text.contains('\t') || begins_a_line && text.starts_with(' ')));
+            if !is_code && (text.contains("  ") || text.contains(['\t', '\n']) || begins_a_line && text.starts_with(' ')));
         begins_a_line = matches!(event, Event::HardBreak | Event::Start(Tag::Paragraph));
         is_code = matches!(event, Event::Start(Tag::CodeBlock(_)));
         let around = |html: &'static str| is_spaced.then(|| Event::InlineHtml(html.into()));
@@ -213,10 +213,10 @@ mod tests {
             "这是**重点**和内容",
             "これは**大事**です。①**見出し** **중요**합니다 و**مهم** *Été indien* **жирный** _The Old Man_",
             "1. a\n1. b\n1. c\n\nTitle\n===\n\nPart\n---\n\n## 2\n\n>quoted\n\n> She said\n\n3. d\n4. e",
-            "Steps:\n* **Mix** it\n  well\n* `bake`\n  - [ ] 2 hours\n\n> One\n>\n> - two\n\n~~~\n+ 1\n~~~",
-            "# Title\n\n1. **One**: [a](https://a.example) <https://b.example>\n   - *two*\n\n> three\n\n---",
+            "Steps:\n* **Mix** it\n* `bake`\n  - [ ] 2 hours\n\n> One\n>\n> - two\n\n~~~\n+ 1\n~~~",
+            "# Title\n\n1. **One**: [a](https://a.example) <https://b.example>\n   - *Two more*\n\n> three\n\n---",
             "`a\\*b` `[1]: c`\n\n```sh\n[1]: d \\* &lt;\n```\n",
-            "| a | b |\n|---|---|\n| c \\| d | **e** |\n| f |\n",
+            "| a | b |\n|---|---|\n| c \\| d | **e** |\n|**f**|\n",
         ];
         for text in texts {
             let mut usual = String::new();
@@ -313,7 +313,7 @@ mod tests {
     #[test]
     fn nor_is_any_in_an_expression() {
         let pieces = &[
-            "a", "2", "name", "é", "*", "**", "_", "__", "~~", " * ", " = '", "', '", "+", "-", "f(", ")",
+            "a", "2", "name", "é", "*", "**", "_", "__", "~~", " * 2", " = '", "', '", "+", "-", "f(", ")",
             "x[", "]", "\\", "a|", "<", ">", "&", "#", "\"", ".", "!", "/", ":",
         ];
         for text in random_texts(&["x", "f(", "+ 3", "- 2", ">>> x", "2x"], pieces) {

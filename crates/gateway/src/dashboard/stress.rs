@@ -6,7 +6,7 @@ use std::ops::Range;
 const OPENERS: &str = "`[(\"$/-+#@";
 const CLOSERS: &str = "`])\".:!?%+#";
 /// What may follow them, besides a space.
-const PUNCTUATION: &str = ".,:;!?)]'-|";
+const PUNCTUATION: &str = ".,:;!?)]'-";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stress {
@@ -19,7 +19,7 @@ pub enum Stress {
 }
 
 /// Judges the marks of so many `bytes` at both ends of `place`.
-pub fn judge(text: &str, place: &Range<usize>, bytes: usize) -> Stress {
+pub fn judge(text: &str, place: &Range<usize>, bytes: usize, is_in_a_table: bool) -> Stress {
     let mark = char::from(text.as_bytes()[place.start]);
     // Stress may be nested, as in `***a***`.
     let (before, after) =
@@ -33,7 +33,7 @@ pub fn judge(text: &str, place: &Range<usize>, bytes: usize) -> Stress {
         && inner.ends_with(|it| is_edge(it, CLOSERS));
     // Chinese and Japanese put no space before a word, and no power is written in them.
     let is_unspaced = |it: char| !it.is_ascii() && !is_operand(it);
-    let is_apart = |it: char| it.is_whitespace() || it == '|' || is_unspaced(it);
+    let is_apart = |it: char| it.is_whitespace() || is_in_a_table && it == '|' || is_unspaced(it);
     let opens = is_apart(before[0])
         || "([".contains(before[0]) && is_apart(before[1])
         || is_double && inner.starts_with(|it: char| it.is_alphabetic() && is_unspaced(it));
