@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use relay_chat::Grammar;
 use relay_model::{InputError, Model};
-use relay_protocol::{Advert, Floats, GenerateError, Listing, Request, SessionEvent, SessionId};
+use relay_protocol::{Advert, Floats, Listing, Request, SessionEvent, SessionId};
 use tokio::sync::{mpsc, oneshot};
 
 /// A reader tells its client of its progress after so many events.
@@ -60,19 +60,9 @@ impl Steered {
         Steered { ticket, events, commands, read: 0 }
     }
 
-    /// Ends the answer here, as at a stop string. Unlike dropping it, this says if the tokens so far are not to be trusted.
-    pub async fn finish(&mut self) -> Result<(), GenerateError> {
+    /// Ends the answer early, as at a stop string. Unlike after a drop, a last event says whether the tokens so far stand.
+    pub fn finish(&self) {
         let _ = self.commands.send(Command::Finish(self.ticket));
-        while let Some(event) = self.next().await {
-            // Any other error concerns tokens that are not wanted.
-            if let SteeredEvent::Session(SessionEvent::Failed(
-                error @ (GenerateError::Disproved | GenerateError::Contradicted { .. }),
-            )) = event
-            {
-                return Err(error);
-            }
-        }
-        Ok(())
     }
 }
 
