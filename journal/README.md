@@ -102,6 +102,7 @@ Read these first, in this order.
 | [contradictions](contradictions.md) | what a client does once it knows that a peer or an answer may be wrong |
 | [faulty-peers-tested](faulty-peers-tested.md) | what an independent test of faulty peers and of formats found, with its counts |
 | [true answers](true-answers.md) | who decides between two holders that differ |
+| [sole-holders-tested](sole-holders-tested.md) | a sole holder is held to its own earlier answers, and tested after an answer's last token |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
 | [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |
@@ -199,6 +200,7 @@ Read these first, in this order.
 | [audit](audit.md) | the promises, checked from outside |
 | [promises](promises.md) | how often each promise to sessions was tried and broken at the defaults, `busy` and `capacity` too |
 | [new-families-under-faults](new-families-under-faults.md) | the recurrent cache and the newest families, tried with faults and with other settings |
+| [stray-logits](stray-logits.md) | why some random models lie further from transformers: near ties, and values of 8 bits |
 | [one-judge](one-judge.md) | where each check of the audit's stories went |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |

@@ -28,6 +28,13 @@ impl Stream for Session {
     }
 }
 
+/// One that never asks.
+impl From<Session> for Steered {
+    fn from(session: Session) -> Steered {
+        session.0
+    }
+}
+
 /// A [`Session`] that asks for each token to be chosen.
 pub struct Steered {
     ticket: Ticket,
@@ -51,6 +58,11 @@ impl Steered {
         commands: mpsc::UnboundedSender<Command>,
     ) -> Steered {
         Steered { ticket, events, commands, read: 0 }
+    }
+
+    /// Ends the answer early, as at a stop string. Unlike after a drop, a last event says whether the tokens so far stand.
+    pub fn finish(&self) {
+        let _ = self.commands.send(Command::Finish(self.ticket));
     }
 }
 
@@ -133,6 +145,7 @@ pub(crate) enum Command {
         position: u32,
         token: u32,
     },
+    Finish(Ticket),
     Cancel(Ticket),
     Survey(oneshot::Sender<Vec<Arc<Advert>>>),
     List(oneshot::Sender<Listing>),

@@ -1,16 +1,18 @@
 //! `relay members`: a founder invites people by name, and removes them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
-use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey};
+use relay_net::{JoinTarget, MemberName, Members, NodeOptions, SwarmKey, is_private_ip};
 
 use crate::failure::BadInput;
 use crate::output::{Event, Output, count, date, table};
-use crate::swarm::member_list::{MemberFiles, MemberList};
+use crate::swarm::member_list::{Invited, MemberFiles, MemberList};
 use crate::swarm::{Invitation, Memory, founder};
 
 /// An invitation names so many peers beside the founder's, so that it works while that is off.
@@ -57,7 +59,7 @@ struct Founded {
 pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<()> {
     let Founded { folder, members, files, list_file } = Founded::find(data)?;
     // Two commands at once must not write over each other's names. Some file systems have no locks.
-    let lock = File::create(list_file.with_extension("lock"));
+    let lock = relay_disk::open_lock(&list_file.with_extension("lock"));
     let _ = lock.as_ref().map(File::lock);
 
     let way_in =
@@ -66,11 +68,11 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
     let others = memory.peers();
     files.catch_up(&own, &others).await?;
     members.until_asked().await;
-    let (mut list, is_whole) = MemberList::read(&list_file);
+    let (mut list, is_whole) = MemberList::read(&list_file)?;
     if !is_whole {
         output.warn(format_args!(
             "{} was lost or damaged, so names may be missing here; those people stay members, and `remove --unlisted` \
-             takes their names. Whoever was removed stays out",
+             takes their names. Whoever was removed stays out, unless they were added again",
             list_file.display()
         ));
     }
@@ -85,7 +87,7 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
         kept.and_then(|()| list.write(&list_file))
             .with_context(|| format!("cannot write {}", list_file.display()))
     };
-    list.removals = members.removals();
+    list.catch_up(members.removals(), is_whole);
     let others = Vec::from_iter(others.iter().map(JoinTarget::from));
 
     match action {
@@ -106,14 +108,16 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                     ))
                 );
                 let pass = members.invite(name.clone())?;
-                list.invited.insert(name.clone(), pass.invited_ms());
+                list.invited
+                    .insert(name.clone(), Invited { made_ms: unix_ms(), follows_ms: pass.follows_ms() });
+                list.in_doubt.remove(&name);
                 passes.push((name, pass));
             }
             let mut peers = members.greet_all(&others).await;
             // A friend elsewhere would look for such a peer on their own machine.
             let is_local = way_in.is_on_loopback();
             peers.retain(|peer| is_local || !peer.ip().is_loopback());
-            peers.truncate(MOST_OTHER_PEERS);
+            let peers = best_ways_in(peers);
             save(&mut list)?;
             for (name, pass) in passes {
                 let invitation = way_in.for_member(pass, &peers).to_string();
@@ -137,7 +141,8 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
                         "`{name}` is not in `relay members list`; if that has lost the name, give --unlisted"
                     ))
                 );
-                members.remove(name.clone(), list.invited.get(name).copied().unwrap_or(0))?;
+                members.remove(name.clone(), list.invited.get(name).map_or(0, |it| it.follows_ms))?;
+                list.in_doubt.remove(name);
             }
             // A full disk must not keep the swarm from hearing of it.
             let saved = save(&mut list);
@@ -147,6 +152,11 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
             let told = own.len().min(1) + others.len();
             if told == 0 {
                 output.warn("no peer answered, so the swarm hears of this when the founder's next meets one");
+            } else if others.is_empty() && list.invited.keys().any(|name| list.is_member(name)) {
+                output.warn(
+                    "only the founder's own peer answered; if it lacks the other members' peers, as after a restore on \
+                     another machine, they hear of this once you start it with --join and one of their addresses",
+                );
             }
             for name in names {
                 output.text(format_args!(
@@ -160,6 +170,20 @@ pub async fn run(Args { action, data }: Args, output: Output) -> anyhow::Result<
     }
 }
 
+/// A peer in the founder's home is of no use to a friend elsewhere, and those at one address go off together.
+fn best_ways_in(mut peers: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let mut seen = BTreeSet::new();
+    peers.sort_by_cached_key(|peer| {
+        (peer.ip().is_loopback(), is_private_ip(peer.ip()), !seen.insert(peer.ip()))
+    });
+    peers.truncate(MOST_OTHER_PEERS);
+    peers
+}
+
+fn unix_ms() -> u64 {
+    relay_clock::unix_time().as_millis() as u64
+}
+
 fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     let mut names = Vec::from_iter(list.invited.keys().chain(list.removals.iter().map(|it| &it.name)));
     names.sort();
@@ -171,13 +195,21 @@ fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
     };
     let mut lines = vec![["member", "invited", "removed"].map(String::from)];
     for name in names {
-        let invited_ms = list.invited.get(name).copied();
+        let invited_ms = list.invited.get(name).map(|it| it.made_ms);
         let removed_ms = list.removal_of(name).filter(|_| !list.is_member(name)).map(|it| it.removed_ms);
+        let is_in_doubt = removed_ms.is_some() && list.in_doubt.contains(name);
+        if is_in_doubt {
+            output.warn(format_args!(
+                "`{name}` was removed after this list was backed up, and may have been added again; to be sure that they are \
+                 out, remove them again"
+            ));
+        }
+        let removed_ms = removed_ms.filter(|_| !is_in_doubt);
         output.event(&Event::Member { member: name.to_string(), invited_ms, removed_ms })?;
         lines.push([
             name.to_string(),
             day(invited_ms).unwrap_or("?".into()),
-            day(removed_ms).unwrap_or("-".into()),
+            day(removed_ms).unwrap_or(if is_in_doubt { "?" } else { "-" }.into()),
         ]);
     }
     Ok(output.text(table(&lines, 3))?)
@@ -213,7 +245,7 @@ impl Founded {
 pub fn keep_way_in(way_in: &Invitation, node: &NodeOptions, key_file: Option<&Path>, output: Output) {
     let Some((key, key_file)) = node.key.zip(key_file) else { return };
     let file = address_file(&MemberList::beside(key_file, key));
-    if let Err(error) = relay_disk::update(&file, way_in.to_string().as_bytes(), Readers::Owner) {
+    if let Err(error) = relay_disk::update(&file, way_in.to_string().as_bytes(), Readers::Keeper) {
         output.warn(format_args!(
             "cannot write {}, so invitations may name an old address: {error}",
             file.display()
@@ -243,5 +275,18 @@ pub async fn tell_waits(members: Option<&Members>, output: Output) -> std::io::R
             _ => {}
         }
         tokio::time::sleep(crate::serve::REVIEW_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invitation_names_peers_that_a_friend_can_dial_before_those_at_home() {
+        let sockets = |text: &str| Vec::from_iter(text.split(' ').map(|it| it.parse().unwrap()));
+        let latest =
+            "192.168.0.3:1 192.168.0.4:1 192.168.0.5:1 192.0.2.1:1 192.0.2.1:2 192.0.2.1:3 192.0.2.2:1";
+        assert_eq!(best_ways_in(sockets(latest)), sockets("192.0.2.1:1 192.0.2.2:1 192.0.2.1:2"));
     }
 }

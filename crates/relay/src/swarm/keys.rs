@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pin::key_hash;
 use super::{PIN_FILE, founder};
-use crate::failure::BadInput;
+use crate::failure::ReplacedKey;
 
 /// How often a running command looks whether its keys have been replaced.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub enum Source<'a> {
 }
 
 /// Refuses a `key` that this user has replaced, and else notes where it is kept. `data` is the command's `--data`.
-pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), BadInput> {
+pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), ReplacedKey> {
     let (hash, data) = (key_hash(key), data.and_then(|data| path::absolute(data).ok()));
     let mut witnesses = Vec::new();
     for folder in founder::folders().chain(data.clone()) {
@@ -67,7 +67,9 @@ pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), B
         (_, Some(known)) if is_kept => note(&hash, &known.file),
         (Source::File(file), _) => note(&hash, file),
         // She has lost her disk, and comes back as a member. The folder will then look as if she had deleted the key.
-        (_, Some(known)) if known.file.parent() == data.as_deref() && !known.file.exists() => {
+        (_, Some(known))
+            if data.as_ref().is_some_and(|data| is_in(&known.file, data)) && !known.file.exists() =>
+        {
             let _ = place_of(&hash).and_then(|place| relay_disk::remove(&place));
         }
         _ => {}
@@ -78,17 +80,14 @@ pub fn admit(key: SwarmKey, source: Source, data: Option<&Path>) -> Result<(), B
 
 /// The swarm that was founded in `folder` with the key whose hash is `old` now has the one in `file`.
 pub fn succeed(old: &str, file: &Path, folder: &Path) {
-    let is_of_another_swarm = |known: Record| {
-        let is_here = path::absolute(folder).is_ok_and(|folder| known.file.parent() == Some(&folder));
-        known.is_in_a_peer_s_folder() && !is_here
-    };
+    let is_of_another_swarm = |known: Record| known.is_in_a_peer_s_folder() && !is_in(&known.file, folder);
     if !Record::read(old).is_some_and(is_of_another_swarm) {
         keep(old, file, true);
     }
 }
 
 /// Ends once another command has run with the successor of a key that this one uses.
-pub async fn until_replaced() -> BadInput {
+pub async fn until_replaced() -> ReplacedKey {
     let look = || {
         let in_use = IN_USE.lock().expect("no holder of the lock panics").clone();
         let is_over =
@@ -133,13 +132,22 @@ fn note(hash: &str, file: &Path) {
     if Record::read(hash).is_some_and(|known| known.file == file && !known.has_successor) {
         return;
     }
+    let is_here = |it: Record| {
+        it.file.file_name() == file.file_name() && file.parent().is_some_and(|folder| is_in(&it.file, folder))
+    };
     let entries = folder().and_then(fs::read_dir).into_iter().flatten().flatten();
     for other in entries.filter_map(|entry| entry.file_name().into_string().ok()) {
-        if other != hash && Record::read(&other).is_some_and(|it| it.file == file) {
+        if other != hash && Record::read(&other).is_some_and(is_here) {
             keep(&other, &file, true);
         }
     }
     keep(hash, &file, false);
+}
+
+/// A folder may have many names, through links, mounts and `..`.
+fn is_in(file: &Path, folder: &Path) -> bool {
+    file.parent()
+        .is_some_and(|parent| parent == folder || same_file::is_same_file(parent, folder).unwrap_or(false))
 }
 
 /// A user whose state cannot be written can still take part.
@@ -165,10 +173,10 @@ fn place_of(hash: &str) -> io::Result<PathBuf> {
     Ok(folder()?.join(hash))
 }
 
-fn refusal(mut witnesses: Vec<PathBuf>) -> BadInput {
+fn refusal(mut witnesses: Vec<PathBuf>) -> ReplacedKey {
     witnesses.dedup();
     let witnesses = Vec::from_iter(witnesses.iter().map(|file| file.display().to_string())).join(" and ");
-    BadInput(format!(
+    ReplacedKey(format!(
         "you have deleted or replaced the swarm's key that this command has, so with it nobody would be shut out; give the \
          new invitation or key, or none to found the swarm, and look at RELAY_JOIN and RELAY_SWARM_KEY; to go back to the \
          old key, restore its file, or delete {witnesses}"
