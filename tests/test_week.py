@@ -139,6 +139,16 @@ def test_it_holds_and_keeps_only_what_its_disk_allows(swarm, models, tmp_path):
     assert refused.value.returncode == 2 and b"--disk" in refused.value.stderr
 
 
+def test_copies_of_a_file_go_when_the_disk_is_lowered(swarm, models, tmp_path):
+    serve = f"serve --model {models[0]} --blocks 0..8 --data {tmp_path}/data"
+    for limit, is_copied in [(600_000, True), (200_000, False)]:
+        peer = swarm.keep(Process(f"{serve} --disk {limit}"))
+        peer.until("serving")
+        until(lambda: size(tmp_path / "data/weights") > 400_000 if is_copied else "keep the model's own files" in peer.stderr())
+        assert size(tmp_path / "data/weights") <= limit
+        peer.kill()
+
+
 def founder_at(swarm, model, earlier=None):
     """A founder at an address of its own, or in place of an earlier node."""
     if earlier:

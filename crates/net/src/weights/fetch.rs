@@ -144,6 +144,11 @@ impl Fetcher {
 
     /// Older copies make way, if the user's files still have them. A peer can serve without copies, so it waits for no other node's proof.
     async fn copy(&self, span: Span, parts: Vec<Part>) -> Result<(), NetError> {
+        if self.off_thread(|fetcher| fetcher.checkpoint().is_over_disk_limit()).await? {
+            // The limit is lower than when they were made.
+            let parts = parts.clone();
+            self.off_thread(move |fetcher| fetcher.checkpoint().undo_copy(&[], &parts)).await?;
+        }
         let present = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
         let (old, new): (Vec<Part>, Vec<Part>) = parts.iter().partition(|part| present.contains(part));
         let others = Vec::from_iter(present.into_iter().filter(|part| !parts.contains(part)));
