@@ -43,3 +43,8 @@ Within a running model, one proof let a part go, and [a visitor's was enough](bu
 The 15 minutes are a judgement, and were not measured: longer than somebody tries a swarm out, and short for a hole. A retry every 15 s must not read the part on both sides each time, so a node first shows one chunk, and all only when that would settle it.
 
 No rule keeps a copy on another's disk. Two visitors who leave together, a holder who leaves for good, or a stranger with two identities who means harm can still take the last one. Only the model's own files, or its web server, guard against that.
+
+## A look that failed
+
+The test of the week failed once in 41 runs, on a machine with a load of over 100: it waited in vain for a minute. The cause was not seen. A peer looked only at its start and then hourly, so one node
+that took the call and did not answer in time would explain it, and the peer's own address, at which it is just starting, is among those asked. The looks now begin 12 s apart, and that rest doubles up to an hour.

@@ -20,6 +20,8 @@ use crate::swarm::Memory;
 const GRACE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A reboot costs a left model at most so much of its age.
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
+/// The first looks come sooner. At a start nodes may not answer yet, this one among them, and it may not run for an hour.
+const FIRST_REST: Duration = Duration::from_secs(12);
 /// A draft that fails takes a full disk's last room for a moment.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 const RECORDS_FOLDER: &str = "relay-stores";
@@ -92,11 +94,13 @@ pub async fn keep_tidy(left: Arc<LeftModels>) {
         }
     };
     let delete = async {
+        let mut rest = FIRST_REST;
         loop {
             while let Some(folder) = left.delete_one(GRACE).await {
                 tracing::warn!("deleted {}, a model that its swarm left over a week ago", folder.display());
             }
-            sleep(LOOK_EVERY).await;
+            sleep(rest).await;
+            rest = LOOK_EVERY.min(2 * rest);
         }
     };
     tokio::join!(record, delete);
