@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use relay_model::{Model, ModelSpec, Sampling};
 use relay_protocol::{Holding, PeerEvent, Request, SessionEvent};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::catch_up::AWAY;
 use super::handshake::Doorkeeper;
@@ -236,14 +236,12 @@ async fn a_peer_that_wakes_asks_the_members_that_it_cannot_dial_over_their_conne
     assert!(!bob.may_serve());
     links[0].0.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
 
-    let woken = bob.lock().freshness.absences;
+    let (woken, deadline) =
+        (bob.lock().freshness.absences, (Instant::now() + Duration::from_secs(60)).into());
     for (member, call, outbox, inbox) in &mut links {
         let question = loop {
-            let Frame::Compare(said) =
-                poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap()
-            else {
-                continue;
-            };
+            let frame = poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256]));
+            let Frame::Compare(said) = timeout_at(deadline, frame).await.unwrap().unwrap() else { continue };
             if matches!(*said, Comparison::Question { absences, .. } if absences == woken) {
                 break *said;
             }
