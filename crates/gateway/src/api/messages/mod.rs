@@ -6,12 +6,12 @@ mod tools;
 use axum::Json;
 use axum::response::Response;
 use axum::response::sse::Event;
-use relay_chat::ThoughtBudget;
+use relay_chat::{ResponseFormat, ThoughtBudget};
 use serde_json::{Value, json};
 
 use self::input::read_chat;
 use super::output::{Change, Item, Output};
-use super::reply::{Reply, add_proof, typed};
+use super::reply::{Reply, add_caveats, add_proof, typed};
 use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Usage};
@@ -23,7 +23,7 @@ const SIGNATURE: &str = "unsigned";
 
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
-        let chat = read_chat(fields)?;
+        let chat = read_chat(fields, &served.model)?;
         order::chat_prompt(fields, &served.model, (&chat, "messages"))
     })
     .await?;
@@ -35,7 +35,8 @@ pub struct Message {
     model: String,
     created: u64,
     prompt_tokens: u32,
-    may_think: bool,
+    /// Whether a sign of life that comes before any block opens one of thoughts, and not of text.
+    waits_in_thoughts: bool,
     output: Output,
 }
 
@@ -46,7 +47,7 @@ impl Reply for Message {
     const ENVELOPE: fn(&ApiError) -> Value = ApiError::anthropic_envelope;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
-        let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
+        let (chat, limit) = (read_chat(fields, &served.model)?, (fields.take("max_tokens")?, "max_tokens"));
         let stops = order::stops(fields, "stop_sequences")?;
         let mut order = Order { stops, ..order::for_chat(fields, served, (&chat, "messages"), limit)? };
         // A budget that cannot be overspent leaves the picking to the last peer, which is faster. A negative one is none.
@@ -61,7 +62,9 @@ impl Reply for Message {
             model: served.model.info().name.clone(),
             created: chat.created,
             prompt_tokens: order.prompts[0].len() as u32,
-            may_think: order.format.may_think(),
+            // Anthropic's library parses each block of text by the format, and a call may come in its place.
+            waits_in_thoughts: order.format.may_think()
+                || !matches!(chat.response_format, ResponseFormat::Text) && !chat.tools.is_empty(),
             output: Output::new(format!("toolu_{id:016x}")),
         };
         Ok((order, message))
@@ -82,7 +85,7 @@ impl Reply for Message {
 
     /// Anthropic's libraries swallow a `ping`, so Claude Code hangs up after ten minutes of those.
     fn sign_of_life(&mut self, _: usize) -> Vec<Event> {
-        self.output.add_nothing(self.may_think).into_iter().flat_map(events).collect()
+        self.output.add_nothing(self.waits_in_thoughts).into_iter().flat_map(events).collect()
     }
 
     fn end(&mut self) -> Vec<Event> {
@@ -90,6 +93,13 @@ impl Reply for Message {
         let delta = json!({"stop_reason": message["stop_reason"], "stop_sequence": message["stop_sequence"]});
         let mut last = json!({"delta": delta, "usage": message["usage"]});
         add_proof(&mut last, &self.output.whole);
+        // Of this event, Anthropic's library keeps only the fields that it knows. This one is an object, and is kept whole.
+        let mut details = Value::Null;
+        add_caveats(&mut details, &self.output.whole);
+        if let Some(end) = self.output.whole.end.as_ref().filter(|_| !details.is_null()) {
+            details["thinking_tokens"] = end.usage.thought.into();
+            last["usage"]["output_tokens_details"] = details;
+        }
         vec![typed("message_delta", last), typed("message_stop", json!({}))]
     }
 
