@@ -69,7 +69,11 @@ pub fn zero_runs(extents: &[Extent], chunk: &[u8], offset: usize) -> Vec<Range<u
 }
 
 /// Fails if one of a part's [`zero_runs`], which come in their order, is a hole.
-pub fn check(extents: &[Extent], runs: impl Iterator<Item = Range<u64>>) -> io::Result<()> {
+pub fn check(
+    extents: &[Extent],
+    first_block: &[Extent],
+    runs: impl Iterator<Item = Range<u64>>,
+) -> io::Result<()> {
     let mut joined: Vec<Range<u64>> = Vec::new();
     for run in runs {
         match joined.last_mut().filter(|last| last.end == run.start) {
@@ -85,7 +89,8 @@ pub fn check(extents: &[Extent], runs: impl Iterator<Item = Range<u64>>) -> io::
         let later = &joined[joined.partition_point(|run| run.end <= start)..];
         for run in later.iter().take_while(|run| run.start < end) {
             let [first, last] = [run.start, run.end].map(|at| offset + at.clamp(start, end) - start);
-            if is_hole(file, *offset..offset + length, rows, first..last)? {
+            let (tensor, is_whole) = (*offset..offset + length, last - first == *length);
+            if is_hole(file, tensor, rows, first..last)? && (!is_whole || has_weights(first_block)?) {
                 return Err(io::Error::other(format!(
                     "`{}` has {} bytes of zeros among its weights, as an unfinished download has; download it again",
                     rows.name,
@@ -101,15 +106,7 @@ pub fn check(extents: &[Extent], runs: impl Iterator<Item = Range<u64>>) -> io::
 fn is_hole(file: &File, tensor: Range<u64>, rows: &Rows, run: Range<u64>) -> io::Result<bool> {
     let long = if rows.is_stack { LONG_RUN_IN_A_STACK } else { LONG_RUN };
     let is_long = run.end - run.start >= ((tensor.end - tensor.start) / 8).clamp(SHORTEST_RUN as u64, long);
-    let zeros_in = |place: Range<u64>| {
-        let mut bytes = vec![0; (place.end.min(file.length()) - place.start) as usize];
-        file.read_exact_at(&mut bytes, place.start)?;
-        io::Result::Ok(bytes.iter().filter(|&&byte| byte == 0).count() as u64)
-    };
-    // Half of the bytes are zeros where 16 bits have been widened to 32.
-    let is_ordinary =
-        |place: Range<u64>| io::Result::Ok(zeros_in(place.clone())? * 8 < (place.end - place.start) * 5);
-    let is_blank = |place: Range<u64>| io::Result::Ok(zeros_in(place)? == SHORTEST_RUN as u64);
+    let is_blank = |place: Range<u64>| io::Result::Ok(zeros_in(file, place)? == SHORTEST_RUN as u64);
     let (before, after) = (run.start - tensor.start, tensor.end - run.end);
     let is_ragged = |rest: u64| (rows.row_bytes - rest % rows.row_bytes) % rows.row_bytes > SLACK;
     let is_cut = |rest: u64| rest > SLACK && run.end - run.start > SLACK;
@@ -123,6 +120,25 @@ fn is_hole(file: &File, tensor: Range<u64>, rows: &Rows, run: Range<u64>) -> io:
     }
     let breaks_in = is_long && is_ragged(before) || after == 0 && is_cut(before) && is_blank(later)?;
     let breaks_out = is_long && is_ragged(after) || before == 0 && is_cut(after) && is_blank(earlier)?;
-    Ok(breaks_in && is_ordinary(run.start - before.min(BORDER)..run.start)?
-        || breaks_out && is_ordinary(run.end..run.end + after.min(BORDER))?)
+    Ok(breaks_in && is_ordinary(file, run.start - before.min(BORDER)..run.start)?
+        || breaks_out && is_ordinary(file, run.end..run.end + after.min(BORDER))?)
+}
+
+/// Whether a block's first large matrix begins with ordinary weights. A stand-in that only has a model's size is zeros throughout.
+fn has_weights(block: &[Extent]) -> io::Result<bool> {
+    match block.iter().find(|extent| extent.length() >= LARGE_MATRIX) {
+        Some(Extent::File { file, offset, .. }) => is_ordinary(file, *offset..offset + BORDER),
+        _ => Ok(false),
+    }
+}
+
+/// Half of the bytes are zeros where 16 bits have been widened to 32.
+fn is_ordinary(file: &File, place: Range<u64>) -> io::Result<bool> {
+    Ok(zeros_in(file, place.clone())? * 8 < (place.end - place.start) * 5)
+}
+
+fn zeros_in(file: &File, place: Range<u64>) -> io::Result<u64> {
+    let mut bytes = vec![0; (place.end.min(file.length()) - place.start) as usize];
+    file.read_exact_at(&mut bytes, place.start)?;
+    Ok(bytes.iter().filter(|&&byte| byte == 0).count() as u64)
 }

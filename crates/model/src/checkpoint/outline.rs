@@ -11,7 +11,7 @@ use super::store::Store;
 use super::web::{PARALLEL_REQUESTS, Upload};
 use super::{Checkpoint, gguf, holes, hugging_face};
 use crate::hub_name::HubName;
-use crate::{Model, ModelError, ModelInfo, ModelSpec};
+use crate::{Model, ModelError, ModelInfo, ModelSpec, Part};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -82,11 +82,12 @@ impl Outline {
             origin.is_remote.then(|| rayon::ThreadPoolBuilder::new().num_threads(PARALLEL_REQUESTS).build());
         let requests = requests.transpose().map_err(|error| unusable(error.to_string()))?;
         let (mut done, total) = (0, listings.iter().map(|listing| listing.bytes).sum());
+        let first_block = origin.extents.get(Part::Block(0).place()).map_or(&[][..], Vec::as_slice);
         progress(done, total);
         for (listing, extents) in listings.iter_mut().zip(&origin.extents) {
             let compute = || match &requests {
-                Some(threads) => threads.install(|| hash_chunks(extents)),
-                None => hash_chunks(extents),
+                Some(threads) => threads.install(|| hash_chunks(extents, first_block)),
+                None => hash_chunks(extents, first_block),
             };
             let hashes = match dir.zip(fingerprint(extents)) {
                 Some((dir, key)) => remembered(&dir.join("hashes").join(key.to_hex().as_str()), compute),
@@ -149,7 +150,7 @@ fn failure(line: &Line, path: PathBuf, problem: String) -> ModelError {
     }
 }
 
-fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
+fn hash_chunks(extents: &[Extent], first_block: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
     let bytes = extents.iter().map(Extent::length).sum::<u64>() as usize;
     let chunks = scan(&Vec::from_iter((0..bytes).step_by(CHUNK_BYTES)), |offset, buffer| {
         let chunk = &mut buffer[..(bytes - offset).min(CHUNK_BYTES)];
@@ -157,7 +158,7 @@ fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
         io::Result::Ok((*blake3::hash(chunk).as_bytes(), holes::zero_runs(extents, chunk, offset)))
     })?;
     let (hashes, runs): (_, Vec<_>) = chunks.into_iter().unzip();
-    holes::check(extents, runs.into_iter().flatten()).map(|()| hashes)
+    holes::check(extents, first_block, runs.into_iter().flatten()).map(|()| hashes)
 }
 
 /// Changes whenever these bytes may have. `None` if their server gives no way to tell.
