@@ -181,7 +181,7 @@ fn best_ways_in(mut peers: Vec<SocketAddr>) -> Vec<SocketAddr> {
 }
 
 fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    relay_clock::unix_time().as_millis() as u64
 }
 
 fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
