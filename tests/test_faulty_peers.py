@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import openai
 import pytest
-from harness import ENVIRONMENT, MODEL, PATIENCE, reference, until
+from harness import ENVIRONMENT, MODEL, PATIENCE, reference, scrape, until
 from relay_chain import Client
 
 PROMPT = list(range(40, 140))
@@ -75,18 +75,18 @@ def test_a_request_fails_if_its_finished_choices_rest_on_a_peer_that_is_then_con
 
 
 def test_a_stop_string_does_not_end_an_answer_normally_whose_peer_was_convicted_while_its_reader_lagged(swarm, serve_faulty):
-    faulty, gateway = serve_faulty(), swarm.gateway()
-    asked = {"prompt": "a", "max_tokens": 330, "seed": 1, "temperature": 1, "logit_bias": dict.fromkeys(range(97, 123), 100)}
+    faulty, gateway = serve_faulty(), swarm.gateway("--draft none")
+    asked = {"prompt": "a", "max_tokens": 350, "seed": 1, "temperature": 1, "logit_bias": dict.fromkeys(range(97, 123), 100)}
     text = json.load(gateway.post(**asked))["choices"][0]["text"]
     body = json.dumps(asked | {"stream": True, "max_tokens": 2000, "stop": text[-8:]}).encode()
     with socket.socket() as reader:
-        # These buffers take about 200 tokens, and a session runs 200 more ahead of its reader.
+        # These buffers take about 200 tokens, and a session runs about 250 more ahead of its reader.
         reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
         reader.settimeout(PATIENCE)
         reader.connect(("127.0.0.1", int(gateway.url.rpartition(":")[2])))
         reader.sendall(b"POST /v1/completions HTTP/1.0\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
-        reader.recv(1, socket.MSG_PEEK)
+        until(lambda: scrape(faulty.metrics)["relay_peer_block_positions_total"] > 8 * (350 + 400))
         swarm.serve("0..8")
         convict(gateway, faulty)
         assert b"not to be trusted" in reader.makefile("rb").read()

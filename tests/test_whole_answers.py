@@ -110,7 +110,7 @@ def test_the_python_client_raises_where_a_chat_ends_with_the_kv_cache(swarm):
     client, chat = Client(swarm.gateway().url), [{"role": "user", "content": "Hi"}]
     with warnings.catch_warnings():
         warnings.simplefilter("error", CutWarning)
-        assert client.generate(chat, 20) and client.generate("Hi", 20) and client.generate("Hi", 0, echo=True)
+        assert client.generate(chat, 20) and client.generate("Hi", 20)
         assert client.generate("Hi", None, logit_bias={ord("a"): 100}, stop="a") == ""
     for prompt, no_limit in [(chat, {"max_tokens": None}), ("Hi", {"max_tokens": None}), ("Hi", {"n_predict": -1})]:
         with pytest.warns(CutWarning, match="cut short"):

@@ -210,7 +210,7 @@ class Client:
             choices = self._json("/v1/completions", prompt=tokens, **options)["choices"]
             texts = [choice["text"] for choice in choices]
         limit = min((options[name] for name in ["max_tokens", *LIMITS] if options.get(name) is not None and options[name] >= 0), default=None)
-        for choice in (choice for choice in choices if choice["finish_reason"] == "length"):
+        for choice in (choice for choice in choices if choice.get("finish_reason") == "length"):
             if limit is None:
                 caveats.warn(f"choice {choice['index']} is cut short, since the context or the swarm's KV caches ended", caveats.CutWarning)
             # A chat's limit is only a cap, to the gateway.
