@@ -1,11 +1,13 @@
 """No key's waiting keeps another from room that is free."""
 
+import json
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
-from harness import MODEL, until
+from harness import MODEL, PATIENCE, until
 from relay_chain import Client, usage
 from test_keys import BOTH, ask, keys  # noqa: F401
 
@@ -63,3 +65,22 @@ def test_a_short_chat_with_no_limit_is_a_small_request(gateway):
             assert not large.done() and of_bob(gateway).sessions == 0
         finally:
             gateway.kill()
+
+
+def test_a_spare_stream_gives_way_although_it_is_not_read(swarm, keys):
+    keys.write_text(BOTH)
+    swarm.serve("0..8")
+    gateway = swarm.gateway(f"--keys-file {keys} --max-sessions 1")
+    body = json.dumps({"prompt": "a", "max_tokens": 10_000, "logprobs": 20, "stream": True}).encode()
+    head = b"POST /v1/completions HTTP/1.0\r\nHost: localhost\r\nx-api-key: b\r\nRelay-Priority: spare\r\nContent-Length: %d\r\n\r\n"
+    with socket.socket() as reader:
+        # A few dozen tokens fill these buffers.
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+        reader.settimeout(PATIENCE)
+        reader.connect(("127.0.0.1", int(gateway.url.rpartition(":")[2])))
+        reader.sendall(head % len(body) + body)
+        counts = []
+        until(lambda: counts.append(of_bob(gateway).tokens) or counts[-1] and counts[-20:] == [counts[-1]] * 20)
+        assert ask(gateway, "a").usage.completion_tokens == 5
+        assert b"spare room" in reader.makefile("rb").read()

@@ -176,7 +176,7 @@ pub async fn generate_with<R: Reply>(
         let response = slow_answer::keep_alive(answer, asked, R::ENVELOPE);
         return Ok(ignored.tell(response.await?));
     }
-    let (share, mut steps) = charged::<R>(&caller, &order, at_once, steps)?;
+    let (share, mut steps) = charged::<R>(&caller, &order, at_once, caller.evictable(steps.boxed()))?;
     let first_steps = opening(&mut steps, caller.asked + LATEST_START).await?;
     let unverified = caller.unverified.clone();
     let steps = steps.map_err(move |error| unverified.name_in(error));

@@ -3,6 +3,7 @@
 //! It holds one of the gateway's places, is counted in the metrics, and ends when the gateway stops.
 
 pub mod batch;
+mod eviction;
 mod head_start;
 pub mod reliance;
 pub mod retries;
@@ -19,6 +20,7 @@ use relay_net::{Choice, Client, SteeredEvent, peer_name};
 use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 pub use self::batch::Step;
 use self::reliance::{Reliance, Tracker};
@@ -54,6 +56,8 @@ pub struct Caller {
     account: Arc<Account>,
     /// Whether it asks only for room that others leave.
     is_spare: bool,
+    /// Cancelled if it keeps room that it must give up.
+    evicted: CancellationToken,
     /// When its head came.
     pub asked: Instant,
     pub unverified: Unverified,
@@ -84,6 +88,7 @@ impl FromRequestParts<Arc<App>> for Caller {
             owner,
             account,
             is_spare,
+            evicted: CancellationToken::new(),
             asked: Instant::now(),
             unverified,
             reliance: Arc::default(),
@@ -125,6 +130,10 @@ impl Caller {
             },
             surveyor.capacity(self.is_spare),
         );
+        if self.is_spare {
+            let evicted = self.evicted.clone();
+            tokio::spawn(turn.overstays().map(move |overstays| overstays.then(|| evicted.cancel())));
+        }
         let request = Request {
             cache_scope: self.cache_scope,
             is_spare: self.is_spare,
@@ -141,6 +150,14 @@ impl Caller {
             tracker: Tracker::new(),
             reliance_of_request: self.reliance.clone(),
         })
+    }
+
+    /// The `steps` of a stream, whose sessions then give way even while it is not read.
+    pub fn evictable<T: Send + 'static>(
+        &self,
+        steps: BoxStream<'static, Result<T, ApiError>>,
+    ) -> BoxStream<'static, Result<T, ApiError>> {
+        if self.is_spare { eviction::evictable(steps, self.evicted.clone()) } else { steps }
     }
 
     /// Runs `work` on another thread. Tokenizing, or a real model's head, takes milliseconds that other streams must

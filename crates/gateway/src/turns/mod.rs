@@ -26,6 +26,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 const NO_ROOM: &str = "the swarm had no room for this request in time; retry later";
 
+/// A spare session that has not ended this long after it was told to is not being read.
+const TIME_TO_GIVE_WAY: Duration = Duration::from_secs(1);
+
+pub fn gave_way() -> ApiError {
+    ApiError::unavailable("busy", "others need the spare room that this request had")
+}
+
 /// The line of all sessions.
 #[derive(Clone, Default)]
 pub struct Turns(Arc<Mutex<Line>>);
@@ -97,11 +104,20 @@ impl Turn {
         let deadline = self.joined + LATEST_REFUSAL;
         let reason = tokio::select! {
             biased;
-            _ = signal.wait_for(|&signal| signal == Signal::GiveWay), if is_spare => "others need the spare room that this request had",
+            _ = signal.wait_for(|&signal| signal == Signal::GiveWay), if is_spare => return Err(gave_way()),
             event = rested => return Ok(event),
             () = async { tokio::time::sleep_until(deadline).await }, if self.is_delayed && !has_chain => NO_ROOM,
         };
         Err(ApiError::unavailable("busy", reason))
+    }
+
+    /// Whether the session goes on although it has been told to give way. That is known by its end at the latest.
+    pub fn overstays(&self) -> impl Future<Output = bool> + use<> {
+        let mut signal = self.signal.clone();
+        async move {
+            let is_told = signal.wait_for(|&signal| signal == Signal::GiveWay).await.is_ok();
+            is_told && timeout(TIME_TO_GIVE_WAY, signal.wait_for(|_| false)).await.is_err()
+        }
     }
 
     pub fn on_chain(&mut self) {
