@@ -1,13 +1,15 @@
 """An answer reaches its caller whole, or is known not to have."""
 
+import io
 import json
 import socket
 import urllib.parse
 import warnings
 
+import numpy as np
 import pytest
 from actor import ESSAY
-from harness import MODEL, PATIENCE, Swarm, request, run
+from harness import MODEL, PATIENCE, Swarm, as_float32, reference, request, run
 from relay_chain import Add, Client, CutWarning, RelayError, UnverifiedWarning
 
 
@@ -98,6 +100,19 @@ def test_slow_embeddings_are_not_silent_for_a_minute(swarm):
     gateway = swarm.gateway()
     response = gateway.post("embeddings", input=[1] * 1000)
     assert (response.status, response.read(1)) == (200, b" ")
+
+
+def test_slow_hidden_states_are_not_silent_for_a_minute_and_are_the_same_array(swarm):
+    swarm.serve("0..4")
+    victim = swarm.serve("4..8", "--position-ms 8")
+    gateway, prompt = swarm.gateway(), [1, 2, 3] * 1000
+    response = gateway.post("hidden_states", prompt=prompt, block=7)
+    assert (response.status, response.headers["content-type"]) == (200, "application/octet-stream")
+    opening = response.read(129)
+    assert opening.endswith(b" "), "it was not slow"
+    swarm.serve("4..8")
+    victim.kill()
+    assert np.load(io.BytesIO(opening + response.read())).tolist() == as_float32(reference(prompt, 0, hidden_states=[7])["hidden_states"][0])
 
 
 def test_the_python_client_refuses_tools_whose_calls_it_would_drop(actor):

@@ -244,7 +244,7 @@ class Client:
             raise RelayError(error["message"], error["code"]) from None
         except http.client.IncompleteRead as cut:
             error = {"message": "the session failed before all of its answer had come", "code": "failed"}
-            # A failure that comes after the status is the body.
+            # A failure that comes after the status ends the body.
             with contextlib.suppress(ValueError, KeyError):
-                error = json.loads(cut.partial)["error"]
+                error = json.loads(cut.partial[cut.partial.rindex(b'{"error"') :])["error"]
             raise RelayError(error["message"], error["code"]) from None

@@ -2,16 +2,22 @@
 //!
 //! A long prompt gives hundreds of megabytes, so the body is binary.
 
-use axum::response::Response;
-use futures::StreamExt;
+use axum::response::{IntoResponse, Response};
+use futures::{FutureExt, StreamExt};
 use relay_model::{Model, ModelInfo, NotFinite, RowShape};
 use relay_protocol::{Floats, Request};
 
 use super::order::{self, Prompt};
+use super::slow_answer::{self, Padding};
 use super::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::{Caller, Step};
 
+const KIND: &str = "application/octet-stream";
+/// The data starts at a multiple of 64, as the format asks.
+const HEADER_BYTES: usize = 128;
+/// The spaces in a slow answer's header keep its connection alive for eight hours. NumPy reads none of over 10,000 bytes.
+const LONG_HEADER_BYTES: usize = 9984;
 /// The answer is encoded in pieces of this size, which spares two more copies of it.
 const POSITIONS_AT_ONCE: usize = 64;
 /// The only fields that may go unread. An array does not say what it holds, so a misnamed choice of block would never be noticed.
@@ -40,35 +46,65 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
 
     caller.charge_taps(prompt.len() * blocks.len(), 1, verify)?;
     shape.extend([prompt.len(), width]);
-    let mut file = npy_header(&shape);
-    let (header_bytes, block_bytes) = (file.len(), prompt.len() * width * size_of::<f32>());
-    file.reserve_exact(blocks.len() * block_bytes);
-    let written = |file: &[u8]| (file.len() - header_bytes) / block_bytes;
-    // Peers with little memory give fewer blocks in each pass.
-    let mut at_once = blocks.len();
-    while let Some([earlier @ .., last]) = blocks[written(&file)..].chunks(at_once).next() {
-        let request = Request {
-            earlier_taps: earlier.iter().map(|block| block + 1).collect(),
-            interventions: interventions.clone(),
-            ..Request::tap(prompt.clone(), last + 1)
-        };
-        let mut steps = caller.tap(0, request, verify);
-        while let Some(step) = steps.next().await {
-            match step {
-                Ok(Step::Output(activations)) => {
-                    // transformers applies the final norm to the last of its hidden states, and to no other.
-                    let block = blocks[written(&file)];
-                    let final_norm = final_norm.unwrap_or(block == last_block);
-                    file =
-                        append(&caller, file, activations, model.info().row(block + 1), final_norm).await?;
+    let (asked, charge, unverified) = (caller.asked, caller.charge.clone(), caller.unverified.clone());
+    let long_header = npy_header(&shape, LONG_HEADER_BYTES);
+    let mut file = async move {
+        let mut file = npy_header(&shape, HEADER_BYTES);
+        let (header_bytes, block_bytes) = (file.len(), prompt.len() * width * size_of::<f32>());
+        file.reserve_exact(blocks.len() * block_bytes);
+        let written = |file: &[u8]| (file.len() - header_bytes) / block_bytes;
+        // Peers with little memory give fewer blocks in each pass.
+        let mut at_once = blocks.len();
+        while let Some([earlier @ .., last]) = blocks[written(&file)..].chunks(at_once).next() {
+            let request = Request {
+                earlier_taps: earlier.iter().map(|block| block + 1).collect(),
+                interventions: interventions.clone(),
+                ..Request::tap(prompt.clone(), last + 1)
+            };
+            let mut steps = caller.tap(0, request, verify);
+            while let Some(step) = steps.next().await {
+                match step {
+                    Ok(Step::Output(activations)) => {
+                        // transformers applies the final norm to the last of its hidden states, and to no other.
+                        let block = blocks[written(&file)];
+                        let final_norm = final_norm.unwrap_or(block == last_block);
+                        file = append(&caller, file, activations, model.info().row(block + 1), final_norm)
+                            .await?;
+                    }
+                    Ok(Step::Notice(_)) => {}
+                    Err(error) if error.most_positions.is_some() && at_once > 1 => {
+                        at_once = at_once.div_ceil(2)
+                    }
+                    Err(error) => return Err(error),
                 }
-                Ok(Step::Notice(_)) => {}
-                Err(error) if error.most_positions.is_some() && at_once > 1 => at_once = at_once.div_ceil(2),
-                Err(error) => return Err(error),
             }
         }
+
+        Ok(file)
     }
-    Ok(ignored.tell(Answer::of_kind("application/octet-stream", file, caller.charge)))
+    .boxed();
+    if let Some(file) = slow_answer::if_soon(&mut file, asked).await {
+        return Ok(ignored.tell(Answer::of_kind(KIND, file?, charge)));
+    }
+    let named = unverified.spans();
+    let rest = file.map(move |file| {
+        let mut file = file?;
+        // An array has no other place for them than the response's header, which has gone out.
+        if unverified.spans() != named {
+            let problem = "further blocks have lost their second holder since this answer began; ask again";
+            return Err(unverified.name_in(ApiError::unavailable("no_holder", problem)));
+        }
+        // The header's line break is still to come.
+        file.drain(..HEADER_BYTES - 1);
+        Ok(Answer::of_kind(KIND, file, charge).into_response())
+    });
+    let (opening, spaces) =
+        (long_header[..HEADER_BYTES].to_vec().into(), Some(LONG_HEADER_BYTES - HEADER_BYTES - 1));
+    Ok(ignored.tell(slow_answer::padded(
+        rest.boxed(),
+        Padding { kind: KIND, opening, spaces },
+        ApiError::envelope,
+    )))
 }
 
 /// The blocks that a request names, and the array's dimension for them, if they were a list.
@@ -122,11 +158,10 @@ pub fn little_endian(values: &[f32]) -> Vec<u8> {
 }
 
 /// Version 1.0 of the format: a magic string, the length of the description, and the description padded with spaces.
-fn npy_header(shape: &[usize]) -> Vec<u8> {
-    // With the 10 bytes before it, the data starts at a multiple of 64, as the format asks.
-    const DESCRIPTION_BYTES: usize = 118;
+fn npy_header(shape: &[usize], bytes: usize) -> Vec<u8> {
+    let description_bytes = bytes - 10;
     let shape = Vec::from_iter(shape.iter().map(usize::to_string)).join(", ");
     let description = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({shape}), }}");
-    let padded = format!("{description:<0$}\n", DESCRIPTION_BYTES - 1);
-    [&b"\x93NUMPY\x01\x00"[..], &(DESCRIPTION_BYTES as u16).to_le_bytes(), padded.as_bytes()].concat()
+    let padded = format!("{description:<0$}\n", description_bytes - 1);
+    [&b"\x93NUMPY\x01\x00"[..], &(description_bytes as u16).to_le_bytes(), padded.as_bytes()].concat()
 }

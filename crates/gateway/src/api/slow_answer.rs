@@ -1,4 +1,4 @@
-//! Keeps the connection of an answer that is not streamed from looking dead, by the spaces that may stand before any JSON.
+//! Keeps the connection of an answer that is not streamed from looking dead, by the spaces that may stand before any JSON, or in an array's header.
 
 use std::io;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -24,16 +25,43 @@ pub async fn keep_alive(
     envelope: fn(&ApiError) -> Value,
 ) -> Result<Response, ApiError> {
     let mut answer = answer.boxed();
-    if let Ok(outcome) = timeout_at(asked + LONGEST_SILENCE, &mut answer).await {
+    if let Some(outcome) = if_soon(&mut answer, asked).await {
         return outcome;
     }
+    let padding = Padding { kind: Answer::JSON, opening: " ".into(), spaces: None };
+    Ok(padded(answer, padding, envelope))
+}
+
+/// The outcome, if it comes before the request has been silent for too long.
+pub async fn if_soon<T>(answer: impl Future<Output = T>, asked: Instant) -> Option<T> {
+    timeout_at(asked + LONGEST_SILENCE, answer).await.ok()
+}
+
+/// What goes before a body that is long in coming.
+pub struct Padding {
+    /// The content's type.
+    pub kind: &'static str,
+    pub opening: Bytes,
+    /// How many spaces must follow that, if not just any number may.
+    pub spaces: Option<usize>,
+}
+
+/// A response that begins at once, and goes on with the body of `answer` when that comes.
+pub fn padded(
+    answer: BoxFuture<'static, Result<Response, ApiError>>,
+    Padding { kind, opening, spaces }: Padding,
+    envelope: fn(&ApiError) -> Value,
+) -> Response {
     let once = |bytes: Bytes| stream::iter([Ok::<_, io::Error>(bytes)]);
-    let space = move || once(" ".into()).boxed();
-    let rest = stream::unfold(Some(answer), move |answer| async move {
-        let mut answer = answer?;
-        Some(match timeout(KEEP_ALIVE, &mut answer).await {
-            Err(_) => (space(), Some(answer)),
-            Ok(Ok(whole)) => (whole.into_body().into_data_stream().map_err(io::Error::other).boxed(), None),
+    let rest = stream::unfold(Some((answer, spaces)), move |state| async move {
+        let (mut answer, spaces) = state?;
+        let patience = if spaces == Some(0) { Duration::MAX } else { KEEP_ALIVE };
+        Some(match timeout(patience, &mut answer).await {
+            Err(_) => (once(" ".into()).boxed(), Some((answer, spaces.map(|left| left.saturating_sub(1))))),
+            Ok(Ok(whole)) => {
+                let body = whole.into_body().into_data_stream().map_err(io::Error::other);
+                (once(" ".repeat(spaces.unwrap_or(0)).into()).chain(body).boxed(), None)
+            }
             // The status says that all is well, so the body must not be whole. The pause lets the error out first.
             Ok(Err(error)) => {
                 let break_off = sleep(Duration::from_millis(100)).map(|()| Err(io::ErrorKind::Other.into()));
@@ -41,8 +69,8 @@ pub async fn keep_alive(
             }
         })
     });
-    let body = Body::from_stream(space().chain(rest.flatten()));
-    Ok(([(CONTENT_TYPE, Answer::JSON)], UNBUFFERED, body).into_response())
+    let body = Body::from_stream(once(opening).chain(rest.flatten()));
+    ([(CONTENT_TYPE, kind)], UNBUFFERED, body).into_response()
 }
 
 #[cfg(test)]
