@@ -57,8 +57,21 @@ impl App {
     }
 
     /// Its own comes first.
+    pub fn swarms(&self) -> impl Iterator<Item = &App> {
+        std::iter::once(self).chain(self.others.iter().map(|other| &*other.app))
+    }
+
     pub fn models(&self) -> impl Iterator<Item = &Model> {
-        std::iter::once(self).chain(self.others.iter().map(|other| &*other.app)).map(|app| &*app.served.model)
+        self.swarms().map(|app| &*app.served.model)
+    }
+
+    /// How much of the model's context the swarm's KV caches hold. Agents need that, to shorten a conversation in time.
+    pub fn usable_context(&self) -> u32 {
+        let (model, is_verified) =
+            (self.served.model.info(), self.client.clone().verifying(self.options.verify).verifies());
+        self.surveyor
+            .most_positions(model.blocks, is_verified)
+            .map_or(model.context, |it| it.min(model.context))
     }
 }
 

@@ -80,6 +80,19 @@ impl Surveyor {
         self.peers()
     }
 
+    /// The most positions that some holder of each block can cache, as last seen. A session that `is_verified` needs a second one too,
+    /// where there is any. `None` if some block has no holder.
+    pub fn most_positions(&self, blocks: u16, is_verified: bool) -> Option<u32> {
+        let latest = self.latest.borrow();
+        let of_block = |block| {
+            let holders = latest.listing.adverts.iter().filter(|it| it.span.contains(block));
+            let mut caches = Vec::from_iter(holders.map(|it| it.cache_positions));
+            caches.sort_unstable();
+            caches.into_iter().rev().take(1 + usize::from(is_verified)).min()
+        };
+        (0..blocks).map(of_block).min().flatten()
+    }
+
     /// Whether some shard did not answer the last survey.
     pub fn is_partial(&self) -> bool {
         self.latest.borrow().listing.is_partial

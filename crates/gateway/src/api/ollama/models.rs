@@ -38,7 +38,8 @@ pub async fn show(State(app): State<Arc<App>>, mut fields: Fields) -> Result<Jso
     let Sampling { temperature, top_k, top_p, min_p, repetition_penalty, .. } =
         order::default_sampling(&app.served.model);
     let parameters = format!(
-        "temperature {temperature}\ntop_k {top_k}\ntop_p {top_p}\nmin_p {min_p}\nrepeat_penalty {repetition_penalty}"
+        "temperature {temperature}\ntop_k {top_k}\ntop_p {top_p}\nmin_p {min_p}\nrepeat_penalty {repetition_penalty}\nnum_ctx {}",
+        app.usable_context()
     );
     let thinks = app.served.model.chat_template().has_thoughts();
     let capabilities =
