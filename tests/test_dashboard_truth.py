@@ -1,7 +1,7 @@
 """The dashboard shows what the model wrote, and what became of the swarm."""
 
 import pytest
-from actor import GREETING
+from actor import GREETING, write_actor
 from harness import Swarm, until
 from playwright.sync_api import expect
 from test_dashboard import browser, each, kept, open_chat, page, type_in  # noqa: F401
@@ -94,3 +94,12 @@ def test_a_witness_is_shown_at_work_and_its_replacement_as_that(page):
         [spare] = [name for name, peer in peers.items() if peer.peer not in (hop, witness)]
         expect(page.locator("#story")).to_contain_text(f"Repaired: {spare} now confirms")
         expect(page.locator("#story")).not_to_contain_text("same peers")
+
+
+def test_a_conversation_is_not_offered_to_a_gateway_s_other_swarm(actor, page, tmp_path):
+    with Swarm(write_actor(tmp_path / "other", blocks=2)) as swarm:
+        swarm.serve("0..2")
+        url = swarm.gateway(f"--also {actor.args.split()[2]}").url
+        type_in(open_chat(page, url), "secret")
+        assert type_in(open_chat(page, f"{url}/swarms/2/"), "other") == [("user", "other")]
+        expect(open_chat(page, url).locator(".question")).to_have_text(["secret"])

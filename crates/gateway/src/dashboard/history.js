@@ -11,6 +11,9 @@ const GONE = "gone ";
 /** The gateway takes no longer request. */
 const MOST_LETTERS = 2 << 20;
 
+/** A gateway's further swarms have pages of the same origin. What was said in one must not be sent on to another. */
+const SWARM = location.pathname.match(/\/swarms\/(\d+)\/?$/)?.[1] ?? "1";
+
 /** Makes good what a crash of the browser has undone. */
 export async function recover() {
   const entries = await backup.read().catch(() => []);
@@ -25,10 +28,11 @@ async function backUp(oldKey, ...entries) {
   localStorage.removeItem(GONE + oldKey);
 }
 
-/** The latest first. */
+/** Those with this page's swarm, the latest first. */
 export function saved() {
   const keys = Object.keys(localStorage).filter((key) => key.startsWith(PREFIX));
-  return keys.flatMap((key) => parse(localStorage.getItem(key)) ?? []).sort((a, b) => b.saved - a.saved);
+  const all = keys.flatMap((key) => parse(localStorage.getItem(key)) ?? []);
+  return all.filter(({ swarm = "1" }) => swarm === SWARM).sort((a, b) => b.saved - a.saved);
 }
 
 export function forget(id) {
@@ -51,7 +55,7 @@ export async function save(chat) {
   if (messages.length > 0) {
     const id = String(Math.random()).slice(2);
     const [oldKey, key] = [PREFIX + chat.id, PREFIX + id];
-    const text = JSON.stringify({ id, follows: chat.id, messages, saved: Date.now() });
+    const text = JSON.stringify({ id, follows: chat.id, swarm: SWARM, messages, saved: Date.now() });
     if (!replace(oldKey, key, text)) {
       return "The latest turns are not saved: this browser has no room for them. Copy them, or delete a conversation in another tab.";
     }
