@@ -243,3 +243,16 @@ def test_two_short_outages_of_one_request_are_not_taken_for_a_long_one(server, s
 
     monkeypatch.setattr(Handler, "do_POST", post)
     assert end(start(server, "--stall-timeout", "5s"))[0] == 0 and not broken_after_s
+
+
+def test_a_bad_line_that_fails_after_its_status_is_run_once_and_is_called_bad(server, start, tmp_path, monkeypatch):
+    def fail_late(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        server.seen.append(self.path)
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b'  {"error": {"code": "schema_not_followed", "message": "it breaks its schema"}}')
+
+    monkeypatch.setattr(Handler, "do_POST", fail_late)
+    write_requests(tmp_path, 1, 1, 1)
+    assert (end(start(server))[0], server.seen.count("/v1/completions")) == (2, 1)

@@ -238,6 +238,18 @@ mod tests {
         tokio::time::timeout(Duration::from_secs(3600), cut_off).await.expect("it keeps its answer");
     }
 
+    // Known issue: journal/bugs/gateway-a-long-pause-loses-its-answer.md
+    #[tokio::test]
+    #[should_panic(expected = "it has lost its answer")]
+    async fn a_caller_who_pauses_for_an_hour_keeps_its_answer() {
+        let (_caller, answer) = ask_for_ever(false, b"").await;
+        tokio::time::pause();
+        for _ in 0..3600 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(!answer.is_closed(), "it has lost its answer");
+    }
+
     #[tokio::test]
     async fn a_head_is_limited_in_size_and_in_time() {
         let connect = server(2).await;

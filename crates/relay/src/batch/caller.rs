@@ -157,6 +157,9 @@ impl Caller {
                         return Err(if is_hole { NoHolder(hindrance).into() } else { anyhow!(hindrance) });
                     }
                 }
+                (200, Some("bad_input" | "context_length_exceeded" | "schema_not_followed")) => {
+                    return Ok(Err(request.failure(hindrance, true)));
+                }
                 (200 | 408 | 500.., _) if failures + 1 < MOST_FAILURES => failures += 1,
                 _ => return Ok(Err(request.failure(hindrance, (400..500).contains(&status)))),
             }
