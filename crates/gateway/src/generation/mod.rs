@@ -186,7 +186,7 @@ impl Generation {
                 Event::Token(token, digest) => {
                     let piece = self.writer.write(token, self.pick.take(), digest);
                     if piece.end.is_some() {
-                        self.session.as_mut().expect("it has given the token").end_early()?;
+                        self.session.as_mut().expect("it has given the token").finish().await?;
                     }
                     return Ok(Step::Output(piece));
                 }

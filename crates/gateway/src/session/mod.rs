@@ -16,7 +16,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use relay_chat::Grammar;
 use relay_model::{Digest, Model};
-use relay_net::{Choice, Client, SteeredEvent, peer_name};
+use relay_net::{Choice, Client, Steered, SteeredEvent, peer_name};
 use relay_protocol::{Floats, GenerateError, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -196,7 +196,7 @@ impl Caller {
 
 /// Dropping it frees the chain.
 pub struct Session {
-    started: Option<(BoxStream<'static, SteeredEvent>, Record)>,
+    started: Option<(Steered, Record)>,
     /// What it is started from, for as long as it could be started again.
     unanswered: Option<(Request, Option<Grammar>)>,
     turn: Turn,
@@ -267,8 +267,8 @@ impl Session {
         let record = self.app.activity.open(self.id, self.turn.joined.into_std())?;
         let (request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
         let events = match request.caller_chooses {
-            true => self.client.steer_within(request, grammar).boxed(),
-            false => self.client.generate(request).map(SteeredEvent::Session).boxed(),
+            true => self.client.steer_within(request, grammar),
+            false => self.client.generate(request).into(),
         };
         (self.started, self.tracker) = (Some((events, record)), Tracker::new());
         Ok(())
@@ -298,11 +298,12 @@ impl Session {
         translate(event, self.client.verifies())
     }
 
-    /// For an answer that the gateway ends before the session does. Fails if its tokens are known by now not to be trusted.
-    pub fn end_early(&mut self) -> Result<(), ApiError> {
+    /// For an answer that the gateway ends before the session does. Fails if its tokens are not to be trusted.
+    pub async fn finish(&mut self) -> Result<(), ApiError> {
         let (events, _) = self.started.as_mut().expect("it has given a token");
-        // The session may be ahead of its reader.
-        while let Some(event) = tokio::task::unconstrained(events.next()).now_or_never().flatten() {
+        events.finish();
+        // The session may be ahead of its reader. Any other error concerns tokens that are not wanted.
+        while let Some(event) = events.next().await {
             match event {
                 SteeredEvent::Session(SessionEvent::Liar(peer)) => self.app.liars.name(peer),
                 SteeredEvent::Session(SessionEvent::Failed(

@@ -25,6 +25,11 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     if whole.is_null() {
         return Err("it has no config.json".into());
     }
+    if whole["quantization"]["group_size"].is_u64() {
+        return Err(
+            "its setting `quantization` is MLX's, which is not supported; use the publisher's folder or a GGUF file".into(),
+        );
+    }
     let inner = multimodal::text_config(&whole)?;
     let json = inner.as_ref().unwrap_or(&whole);
     let family = Family::named(Dialect::HuggingFace, json["model_type"].as_str().unwrap_or("unnamed"))?;
@@ -84,8 +89,13 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
         end_tokens: BTreeSet::from_iter(ends.concat()).into_iter().collect(),
         text: TextSettings {
             sampling: recommended::in_generation_config(for_sampling),
-            ..hugging_face_text::read(folder, vocabulary, inner.is_some())?
-                .or_template(family.usual_template())
+            ..hugging_face_text::read(
+                folder,
+                whole["model_type"].as_str().unwrap_or_default(),
+                vocabulary,
+                inner.is_some(),
+            )?
+            .or_template(family.usual_template())
         },
         tensors,
     })

@@ -122,6 +122,11 @@ impl Audit {
         self.lacking_since.is_some()
     }
 
+    /// Whether it has computed the disputed rows again, and still has no token.
+    pub fn is_deadlocked(&self) -> bool {
+        self.is_in_dispute() && self.rematches.has_tried()
+    }
+
     pub fn failed_at(&self, now: Time) -> Option<Time> {
         self.is_in_dispute().then_some(now).or(self.repaired_at)
     }
@@ -172,7 +177,18 @@ impl Audit {
         self.test_at = now;
     }
 
-    pub fn on_answers(&mut self, now: Time, from: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+    pub fn on_answers(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        from: NodeId,
+        asked: Time,
+        first: u16,
+        hashes: &[u64],
+    ) {
+        for (_, blocks) in self.sole().iter().chain(self.sole().relieved()).filter(|it| it.0 == from) {
+            reputation::judge_sole_holder(now, shared, from, blocks);
+        }
         self.test.mark(now, from, asked, first, hashes);
         self.test_at = now;
     }
