@@ -15,6 +15,7 @@ A public swarm now [verifies by default](../verify-by-default.md), which leaves 
 A stranger can still become a sole holder: by filling a hole, or by serving rightly under two identities until placement has moved the other holders elsewhere.
 One identity no longer does, unless a hole calls them away. [liars.md](../liars.md) has that attempt, and the two designs that were weighed beside it.
 Since [sessions outlive a second holder's crash](verifying-an-unusable-holder-counts-as-a-witness.md), 4 s of the other holder's silence or reloading are enough too.
+The known-answer test catches only some honest faults: it misses one [in an expert that it does not pass](../true-answers.md), and a new fault gives wrong tokens until the next test.
 The audit's `public` and `returning` show it.
 
 **Test.** `one_peer_that_computes_wrongly_changes_no_token_of_an_ordinary_session` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed.** A hop and its witness forge the same rows. Their receipts agree, and the session ends normally, with another digest.
 
-**Cause.** Peers count as independent if their keys differ, and keys are free.
+**Cause.** Peers count as independent if their keys differ, and keys are free. So one machine that comes back with a new key can also [confirm its own held token](../receipts.md).
 
 **Tried.** No fix is possible while anybody may join. Whatever number of chains must agree, one person can run that many peers, and make them the
 fastest. If they are a block's only holders, the client sees just what it would see of honest ones. Demanding different addresses only sets the price
