@@ -49,12 +49,12 @@ impl Sheet {
     /// Takes its peer's latest `answers`. They replace the earlier ones only if one of those is not the `known` one.
     pub fn enter(
         &mut self,
-        answers: impl Iterator<Item = (u16, u64)> + Clone,
+        answers: impl DoubleEndedIterator<Item = (u16, u64)> + Clone,
         known: impl Fn(u16) -> Option<u64>,
     ) {
         let change =
             |(block, new)| Some((block, [new, *self.answers.get(&block).filter(|&&old| old != new)?]));
-        self.change = answers.clone().filter_map(change).last();
+        self.change = answers.clone().rev().find_map(change);
         if self.answers.iter().any(|(&block, &hash)| known(block).is_some_and(|it| it != hash)) {
             self.answers.clear();
         }

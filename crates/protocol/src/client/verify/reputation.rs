@@ -131,7 +131,8 @@ pub(in crate::client) fn hear_answers(
     let is_marked = answers.clone().any(|it| known(it.0).is_some() || sheet.answers.contains_key(&it.0));
     if conviction.is_some() && !is_marked {
         // It has come back with other blocks, and its own word for those must not let it off.
-        return answers.last().into_iter().for_each(|it| referee.on_split(now, it.0, vec![(peer, it.1)]));
+        let last = answers.clone().next_back();
+        return last.into_iter().for_each(|it| referee.on_split(now, it.0, vec![(peer, it.1)]));
     }
     sheet.enter(answers.clone(), known);
     if sheet.change.is_some() {
@@ -141,8 +142,7 @@ pub(in crate::client) fn hear_answers(
         return;
     }
     let right = |block| known(block).unwrap_or(sheet.answers[&block]);
-    let mistake =
-        answers.map(|(block, hash)| (block, [hash, right(block)])).filter(|(_, [a, b])| a != b).last();
+    let mistake = answers.map(|(block, hash)| (block, [hash, right(block)])).rfind(|(_, [a, b])| a != b);
     if let Some((block, [new, old])) = mistake.filter(|it| known(it.0).is_none()) {
         referee.on_split(now, block, vec![(peer, new), (peer, old)]);
     }
@@ -165,7 +165,7 @@ pub(super) fn judge_sole_holder(now: Time, shared: &mut Shared, peer: NodeId, bl
         let wrong = *sheet.answers.get(&block).filter(|&&it| it != right)?;
         Some((block, vec![(peer, wrong), (shared.config.id, right)]))
     };
-    if let Some((block, said)) = change.or_else(|| blocks.blocks().filter_map(mistake).last()) {
+    if let Some((block, said)) = change.or_else(|| blocks.blocks().rev().find_map(mistake)) {
         tracing::debug!(?peer, block, "a sole holder's answer has changed, or is not the known one");
         reputation.convict(now, peer, FxHashMap::default());
         shared.prefix_cache.forget(peer);
