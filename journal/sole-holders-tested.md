@@ -18,10 +18,11 @@ That is wrong only if its first answers were faulty and the very same fault retu
 
 An answer that rests on sole holders closes its replicas, sets them the test, and ends once they have answered. Holding the last token back instead would have cost every reader a round trip, and needed a notice for the wait.
 
-A peer rests between tests, for 200 ms at least. That would have limited one caller to five short requests a second. So a peer that is asked by a client whose verified replica then closes answers at once if it is idle, and within 4 s if not.
+A peer rests between tests, for 200 ms at least. That would have limited one caller to five short requests a second. So a peer that is asked by a client whose verified replica then closes answers at once if it is idle, and otherwise after three times a run's length, or 4 s. It does not leave before that.
 With 10 ms each way, an answer of 1 or of 200 tokens ends exactly 20 ms later than an unverified one.
 
-A holder that has gone, or keeps silent for 8 s, is not waited for. Failing there would let a crash after the last token cost a right answer, and a liar could as well pass.
+At first a suspect was not waited for, and a leaving peer went as soon as its replica had closed. An independent test got wrong answers to end normally by both ways.
+Now only a silence of 8 s ends the wait. Failing there would let a crash after the last token cost a right answer, and a liar could as well pass.
 
 ## What is left
 

@@ -21,7 +21,7 @@ impl Server {
             _ => it.is_deserted(now),
         };
         Sessions {
-            replicas: active().filter(ties_it_down).count(),
+            replicas: active().filter(ties_it_down).count() + usize::from(self.self_test.is_awaited()),
             has_stalled: self.absentees.is_cut() || all().filter(ties_it_down).any(is_stalled),
             limit: cached().map(|it| it.open.limit).max().unwrap_or(0),
         }

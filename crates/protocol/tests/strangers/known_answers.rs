@@ -33,3 +33,20 @@ fn a_peer_that_was_frozen_in_a_test_soon_takes_the_next() {
     bench.say(client, Message::KnownAnswerTest { stamp: 2 });
     assert!(is_answered(&bench.wait(10.0)));
 }
+
+#[test]
+fn a_peer_that_is_leaving_stays_for_the_test_that_ends_its_last_answer() {
+    let (mut bench, client) = (Bench::new(), node(1));
+    let receipts = Some(Receipting { from: 0, slack_ms: None });
+    let spec = ReplicaSpec { receipts, ..bench.spec(100, NEWCOMER) };
+    let spec = bench.start(client, spec, 4).unwrap();
+    bench.wait(1.0);
+    bench.peer.leave(bench.now);
+    bench.hold_work();
+    bench.say(client, Message::KnownAnswerTest { stamp: 1 });
+    bench.close(client, spec.id);
+    bench.wait(1.0);
+    assert!(!bench.has_left);
+    bench.release_work();
+    assert!(is_answered(&bench.wait(1.0)) && bench.has_left);
+}

@@ -136,15 +136,28 @@ fn an_answer_that_its_user_ends_early_is_tested_too() {
 }
 
 #[test]
+fn a_faulty_sole_holder_that_is_away_for_a_moment_after_the_last_token_is_waited_for() {
+    let (mut swarm, mut last_token) = (swarm_of(&[ALL], false), Time::ZERO);
+    is_distrusted(&ask_while(&mut swarm, of_length(20), &[], |swarm, results, it| {
+        last_token = if results < 20 { swarm.now } else { last_token };
+        swarm.peers[0].is_damaged = results >= 20;
+        if results >= 20 && matches!(it.message, Message::Close { .. }) {
+            swarm.client.handle(swarm.now, Input::Lost(node(10)));
+        }
+        results < 20 || swarm.now - last_token > Duration::from_secs(5)
+    }));
+}
+
+#[test]
 fn a_right_answer_ends_normally_if_its_sole_holder_falls_silent_or_ignores_the_last_test() {
-    for (is_silent, most_s) in [(true, 4), (false, 9)] {
+    for is_silent in [true, false] {
         let (mut swarm, mut last_token) = (swarm_of(&[ALL], false), Time::ZERO);
         let answer = ask_while(&mut swarm, of_length(20), &[], |swarm, results, it| {
             last_token = if results < 20 { swarm.now } else { last_token };
             results < 20 || !is_silent && !matches!(it.message, Message::Answers { .. })
         });
         answer.is_right_but_for(&[ALL]);
-        assert!(swarm.now - last_token < Duration::from_secs(most_s), "{:?}", swarm.now - last_token);
+        assert!(swarm.now - last_token < Duration::from_secs(9), "{:?}", swarm.now - last_token);
     }
 }
 

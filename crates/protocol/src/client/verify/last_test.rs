@@ -23,7 +23,7 @@ pub(in crate::client) struct LastTest {
 pub(in crate::client) enum Outcome {
     /// It should be looked at again by then.
     Open(Time),
-    /// Each holder has passed, has gone, or has had its time.
+    /// Each holder has passed, or has had its time.
     Passed,
     Failed(NodeId),
 }
@@ -44,16 +44,10 @@ impl LastTest {
             }
         }
         let end = self.began + PATIENCE;
-        if now >= end || !self.holders.iter().any(|it| self.awaits(shared, &it.0)) {
+        if now >= end || self.awaited(shared).next().is_none() {
             return Outcome::Passed;
         }
         if now >= self.ask_at {
-            // A ping has a deadline, so a holder that has frozen is not waited for long.
-            for (advert, _) in &self.holders {
-                if self.awaits(shared, advert) {
-                    shared.ping(now, advert);
-                }
-            }
             self.ask(now, shared);
         }
         Outcome::Open(self.ask_at.min(end))
@@ -61,15 +55,14 @@ impl LastTest {
 
     fn ask(&mut self, now: Time, shared: &mut Shared) {
         self.ask_at = now + RETRY_AFTER;
-        for (advert, _) in &self.holders {
-            if !shared.reputation.has_answered_since(advert.contact.id, self.began) {
-                shared.outbox.send(now, &advert.contact, Message::KnownAnswerTest { stamp: now.as_nanos() });
-            }
+        for advert in Vec::from_iter(self.awaited(shared).cloned()) {
+            shared.outbox.send(now, &advert.contact, Message::KnownAnswerTest { stamp: now.as_nanos() });
         }
     }
 
-    fn awaits(&self, shared: &Shared, holder: &Advert) -> bool {
-        let peer = holder.contact.id;
-        !shared.reputation.has_answered_since(peer, self.began) && !shared.detector.is_suspect(peer)
+    /// A suspect is among them, since it may only be frozen or cut off.
+    fn awaited(&self, shared: &Shared) -> impl Iterator<Item = &Arc<Advert>> {
+        let holders = self.holders.iter().map(|it| &it.0);
+        holders.filter(|it| !shared.reputation.has_answered_since(it.contact.id, self.began))
     }
 }
