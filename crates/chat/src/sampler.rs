@@ -76,11 +76,9 @@ impl Sampler {
                 // Drawn with no mask, since top-k and top-p would keep other tokens under one, and so change a valid answer.
                 let due = due.filter(|&due| allowed[due as usize]);
                 let mut token = due.unwrap_or_else(|| sampling.pick(&logits, position, history));
-                is_overruled = !allowed[token as usize];
-                if is_overruled {
-                    amendment = grammar.overrule(token, &mut allowed)?;
-                    amendment.iter().try_for_each(|it| grammar.amend(it))?;
-                }
+                amendment = grammar.rule(token, &mut allowed)?;
+                is_overruled = amendment.is_some() || !allowed[token as usize];
+                amendment.iter().try_for_each(|it| grammar.amend(it))?;
                 self.thought_budget.iter().for_each(|budget| budget.forbid_more(model, &mut allowed));
                 if !allowed[token as usize] {
                     let mut masked = logits.clone();

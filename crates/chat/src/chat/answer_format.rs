@@ -2,7 +2,7 @@
 
 use super::parameter::Parameters;
 use super::{CallFormat, Chat, ResponseFormat, Start, ThoughtFormat, atem, harmony, inkling};
-use crate::{ChatModel, Model, Tool};
+use crate::{ChatModel, Model, Tool, ToolChoice};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -71,7 +71,7 @@ impl AnswerFormat {
             start,
             calls,
             may_call,
-            may_call_again: chat.parallel_tool_calls,
+            may_call_again: chat.parallel_tool_calls && !matches!(chat.tool_choice, ToolChoice::Named(_)),
             forbidden_calls,
             begun_json: begun.map_or("", json_at_end).into(),
             has_free_text: chat.response_format == ResponseFormat::Text && !chat.must_call(),

@@ -22,8 +22,13 @@ impl Grammar {
         let (model, lark, banned, end_tokens) =
             (model.clone(), lark.clone(), banned.clone(), end_tokens.clone());
         let compiled = Arc::new(Compiled { model, tenant, lark, original, field, banned, end_tokens });
-        let grammar =
-            Grammar { compiled, matcher, tokens: self.tokens[..self.begun].into(), begun: self.begun };
+        let grammar = Grammar {
+            compiled,
+            matcher,
+            tokens: self.tokens[..self.begun].into(),
+            begun: self.begun,
+            thoughts: None,
+        };
         DraftGrammar { grammar, answer: Vec::new(), places: Vec::new() }
     }
 }

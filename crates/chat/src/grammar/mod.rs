@@ -7,7 +7,6 @@ mod any_order;
 mod begun;
 mod custom;
 mod drafts;
-mod formats;
 mod lark;
 mod listed;
 mod matchers;
@@ -23,6 +22,7 @@ mod terminal;
 #[cfg(test)]
 mod tests;
 mod turn;
+mod unclosed;
 
 pub use self::custom::LarkGrammar;
 pub(crate) use self::drafts::DraftGrammar;
@@ -35,9 +35,10 @@ pub(crate) use self::overrule::number_start;
 pub use self::overrule::{Amendment, ForbiddenNumber};
 use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
 use self::turn::Ending;
+use self::unclosed::OpenThoughts;
 use crate::chat::parameter::Parameters;
 use crate::chat::{ArgumentTags, Nesting};
-use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use crate::{AnswerFormat, Chat, Model, PickError, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -65,6 +66,7 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
+    thoughts: Option<OpenThoughts>,
 }
 
 /// What all answers to one request share.
@@ -152,7 +154,8 @@ impl Compilation<'_> {
             banned,
             end_tokens,
         };
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0 }
+        let thoughts = OpenThoughts::of(format);
+        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thoughts }
             .after(&format.begun_json)
     }
 
@@ -249,11 +252,29 @@ impl Grammar {
         Ok(allowed)
     }
 
+    /// Changes what is `allowed` next, now that the model has `wanted` a token. That stands if it is allowed afterwards.
+    pub(crate) fn rule(
+        &mut self,
+        wanted: u32,
+        allowed: &mut Vec<bool>,
+    ) -> Result<Option<Amendment>, PickError> {
+        match self.way_out_of_thoughts(wanted)? {
+            Some(only) if allowed[only as usize] || self.is_end(only) => {
+                allowed.fill(false);
+                allowed[only as usize] = true;
+                Ok(None)
+            }
+            _ if allowed[wanted as usize] => Ok(None),
+            _ => self.overrule(wanted, allowed),
+        }
+    }
+
     /// Takes the next token, and says whether the answer is complete with it.
     pub(crate) fn advance(&mut self, token: u32) -> Result<bool, GrammarError> {
-        if self.compiled.end_tokens.contains(&token) {
+        if self.is_end(token) {
             return Ok(true);
         }
+        self.thoughts = self.thoughts.take().and_then(|it| it.after(&self.compiled.model, token));
         let reply = self.step(|id| Request::Consume(id, vec![token]))?;
         self.tokens.push(token);
         Ok(matches!(reply, Reply::Consumed { is_complete: true }))
@@ -261,6 +282,10 @@ impl Grammar {
 
     pub(crate) fn stuck(&self, problem: impl ToString) -> GrammarError {
         error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
+    }
+
+    fn is_end(&self, token: u32) -> bool {
+        self.compiled.end_tokens.contains(&token)
     }
 
     /// Says of each of the matcher's tokens whether it may come next.
@@ -305,7 +330,8 @@ impl Grammar {
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
         let matcher = self.compiled.tenant.new_handle();
-        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone(), begun: self.begun }
+        let (tokens, thoughts) = (self.tokens.clone(), self.thoughts.clone());
+        Grammar { compiled: self.compiled.clone(), matcher, tokens, begun: self.begun, thoughts }
     }
 }
 

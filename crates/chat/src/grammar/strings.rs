@@ -1,9 +1,8 @@
 //! The ways to write the strings that a schema allows.
 
-use super::formats;
 use super::terminal::{Terminal, either, escaped, numerals};
 use crate::controls::{FLAG, STAND_IN};
-use crate::schema::{Choice, in_rust};
+use crate::schema::{Choice, formats, in_rust};
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Look};
 use serde_json::Value;
 use std::slice;

@@ -47,12 +47,8 @@ pub fn rules(
                 ),
                 None => start,
             };
-            // Models sometimes leave out the closing tag.
-            let unclosed = match format.openings_in_thoughts() {
-                _ if format.has_free_text => " | TEXT".into(),
-                openings if openings.is_empty() => String::new(),
-                openings => format!(" | unclosed calls\nunclosed[lazy]: TEXT {}", markup.any_of(&openings)),
-            };
+            // Models sometimes leave out the closing tag. Where something must follow, `unclosed` decides what comes of that.
+            let unclosed = if format.has_free_text { " | TEXT" } else { "" };
             format!(
                 "{start}thinking: thoughts body{unclosed}\nthoughts[lazy]: TEXT {}\n",
                 markup.literal(tags.close())

@@ -1,6 +1,6 @@
 //! Tells which of two readings of an argument its schema means. Unlike a validator, it has a budget and needs no sandbox.
 
-use super::{Bounds, Choice, Schema, TooLarge, type_of};
+use super::{Bounds, Choice, Schema, TooLarge, formats, type_of};
 use crate::Decimal;
 use serde_json::Value;
 
@@ -30,6 +30,7 @@ impl<'a> Schema<'a> {
             Value::String(text) => {
                 self.spend(text.len())?;
                 holds = has_count(text.chars().count(), "minLength", "maxLength");
+                holds &= choice.all("format").filter_map(Value::as_str).all(|it| formats::allows(it, text));
                 for pattern in choice.all("pattern").filter_map(Value::as_str) {
                     holds = holds && self.matches(pattern, text)? != Some(false);
                 }

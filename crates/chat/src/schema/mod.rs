@@ -4,6 +4,7 @@
 
 mod bounds;
 mod follows;
+pub mod formats;
 
 pub use bounds::{Bound, Bounds};
 use indexmap::{IndexMap, IndexSet};

@@ -94,13 +94,13 @@ impl InlineReader {
     ) -> Option<InlineReader> {
         let openings = format.openings_in_thoughts();
         let ends = Vec::from_iter([close].into_iter().chain(openings.iter().map(String::as_str)));
-        // Where the turn may end in its thoughts, a call among them is held back: it may be only a draft.
-        if format.has_free_text && !unread.has_any(&[close]) {
+        // A call among the thoughts is held back: it is only a draft, unless the turn ends with it.
+        if !unread.has_any(&[close]) {
             unread.move_short_of(&ends, thoughts);
             return None;
         }
-        unread.move_until_blank_and(if format.has_free_text { &ends[..1] } else { &ends }, thoughts)?;
-        Some(unread.skip(&[close]).map_or(Self::Calls(CallReader::default()), |_| Self::BeforeText))
+        unread.move_until_blank_and(&[close], thoughts)?;
+        unread.skip(&[close]).map(|_| Self::BeforeText)
     }
 
     fn after_text(format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<InlineReader> {

@@ -155,7 +155,9 @@ impl Family {
         let tokens = self.model.encode_bare(&format!("{answer}<|eos|>"));
         if let Some(mut grammar) = grammar {
             for &token in &tokens {
-                grammar.allowed(256).expect(answer)[token as usize].then_some(())?;
+                let mut allowed = grammar.allowed(256).expect(answer);
+                grammar.rule(token, &mut allowed).ok()?.is_none().then_some(())?;
+                allowed[token as usize].then_some(())?;
                 grammar.advance(token).unwrap();
             }
         }

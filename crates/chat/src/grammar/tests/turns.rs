@@ -84,7 +84,7 @@ fn a_call_in_thoughts_counts_only_if_the_turn_ends_with_it() {
 }
 
 #[test]
-fn a_call_ends_the_thoughts_where_the_turn_could_not() {
+fn a_call_that_is_demanded_may_end_unclosed_thoughts_and_a_draft_is_none() {
     let qwen = qwen3();
     for request in [
         with(with_city(), "tool_choice", "required"),
@@ -94,7 +94,19 @@ fn a_call_ends_the_thoughts_where_the_turn_could_not() {
         for end in ["\n", "</think>"] {
             assert_eq!(qwen.read(&request, &format!("<think>Hm.{end}{CALL}")), called("Hm.", "", &[oslo()]));
         }
+        for draft in
+            [CALL.replace("Oslo", "Rome"), CALL.replace("\"Oslo\"", "1"), "<tool_call>\n{\"name\": \"".into()]
+        {
+            let thoughts = format!("Maybe {draft} No.");
+            let answer = format!("<think>{thoughts}</think>{CALL}");
+            assert_eq!(qwen.read(&request, &answer), called(&thoughts, "", &[oslo()]));
+            assert_eq!(qwen.read(&request, &format!("<think>{thoughts}")), None);
+        }
     }
+    let named = with(with_city(), "tool_choice", json!({"name": "f"}));
+    assert_eq!(qwen.read(&named, &format!("<think>Hm.{CALL}\n{CALL}")), None);
+    let dated = with_tools(json!({"properties": {"city": {"type": "string", "format": "date"}}}));
+    assert_eq!(qwen.read(&with(dated, "tool_choice", "required"), &format!("<think>Hm.{CALL}")), None);
 }
 
 #[test]

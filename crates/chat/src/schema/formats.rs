@@ -1,5 +1,10 @@
 //! The patterns that stand for a string's `format`.
 
+use crate::sandbox::lock;
+use regex::Regex;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
 const DAY_OF_ANY_YEAR: &str =
     "(0[1-9]|1[0-2])-(0[1-9]|1[0-9]|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31";
 /// Two digits, not both zeros.
@@ -27,6 +32,14 @@ pub fn pattern(format: &str) -> Option<String> {
         _ => return None,
     };
     Some(format!("^({whole})$"))
+}
+
+/// Whether `text` has this `format`, or that is not enforced.
+pub fn allows(format: &str, text: &str) -> bool {
+    /// It has at most one for each format that is enforced.
+    static COMPILED: Mutex<BTreeMap<String, Regex>> = Mutex::new(BTreeMap::new());
+    let compile = |pattern: &String| Regex::new(pattern).expect("it is well formed");
+    pattern(format).is_none_or(|it| lock(&COMPILED).entry(it).or_insert_with_key(compile).is_match(text))
 }
 
 /// From the year 1 on.

@@ -1,0 +1,45 @@
+"""A caller gets the calls that the model meant, and none before it has been checked."""
+
+import json
+
+import pytest
+from harness import Swarm
+from scripted import END, Scripted, in_json, object_of, tool
+
+RUN = [tool("run", object_of(command={"type": "string"}))]
+DRAFT, MEANT = in_json("run", {"command": "rm -r build"}), in_json("run", {"command": "ls build"})
+DEMANDS = [
+    {"tool_choice": {"type": "function", "function": {"name": "run"}}},
+    {"tool_choice": "required"},
+    {"tool_choice": "required", "parallel_tool_calls": False},
+    {"response_format": {"type": "json_object"}},
+]
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    model = Scripted(tmp_path_factory.mktemp("scripted") / "model")
+    with Swarm(model.folder) as swarm:
+        swarm.serve("0..1")
+        model.gateway = swarm.gateway()
+        yield model
+
+
+def arguments_of(choice):
+    return [json.loads(call["function"]["arguments"]) for call in choice["message"].get("tool_calls", [])]
+
+
+@pytest.mark.parametrize("demand", DEMANDS, ids=str)
+def test_a_draft_in_the_thoughts_is_no_call(model, demand):
+    thoughts = f"I could write {DRAFT} No, I must look first."
+    choice = model.chat(f"<think>\n{thoughts}\n</think>\n\n{MEANT}", tools=RUN, **demand)
+    assert (choice["message"]["reasoning_content"], arguments_of(choice)) == (thoughts, [{"command": "ls build"}])
+    assert "overruled_tokens" not in choice
+
+
+@pytest.mark.parametrize("demand", DEMANDS, ids=str)
+def test_thoughts_in_which_the_model_wants_to_end_are_closed_for_it(model, demand):
+    thoughts = f"<think>Not {DRAFT} then."
+    choice = model.chat([thoughts, (END, "x"), MEANT], tools=RUN, **demand)
+    assert model.spell(choice["token_ids"]) == f"{thoughts}</think>{MEANT}"
+    assert (arguments_of(choice), choice["overruled_tokens"]) == ([{"command": "ls build"}], [len(model.ids(thoughts))])
