@@ -43,3 +43,30 @@ def test_thoughts_in_which_the_model_wants_to_end_are_closed_for_it(model, deman
     choice = model.chat([thoughts, (END, "x"), MEANT], tools=RUN, **demand)
     assert model.spell(choice["token_ids"]) == f"{thoughts}</think>{MEANT}"
     assert (arguments_of(choice), choice["overruled_tokens"]) == ([{"command": "ls build"}], [len(model.ids(thoughts))])
+
+
+def custom(syntax, definition):
+    return [{"type": "custom", "name": "f", "format": {"type": "grammar", "syntax": syntax, "definition": definition}}]
+
+
+def streamed(model, path, script, **body):
+    lines = model.gateway.post(path, **model.request(script, path, stream=True, **body))
+    return [json.loads(line.removeprefix(b"data: ")) for line in lines if line.startswith(b"data: {")]
+
+
+SUMS = custom("lark", 'start: sum\nsum: NUMBER | "(" sum "+" sum ")"\nNUMBER: /[0-9]+/')
+SUM, NO_SUM = in_json("f", {"input": "(1+2)"}), in_json("f", {"input": "no sum"})
+
+
+@pytest.mark.parametrize("calls, done", [([SUM, SUM], 2), ([NO_SUM, SUM], 0), ([SUM, NO_SUM, SUM], 1)])
+def test_a_stream_finishes_no_call_that_breaks_its_grammar(model, calls, done):
+    events = streamed(model, "responses", "\n".join(calls), tools=SUMS)
+    assert [event["item"]["input"] for event in events if event["type"] == "response.output_item.done"] == ["(1+2)"] * done
+    assert events[-1]["type"] == ("response.failed" if NO_SUM in calls else "response.completed")
+    assert "no sum" not in json.dumps(events)
+
+
+@pytest.mark.parametrize("script", [f"{NO_SUM}\n{SUM[:-20]}", NO_SUM.removesuffix("</tool_call>")])
+def test_a_whole_call_is_checked_though_the_limit_cuts_the_answer(model, script):
+    body = model.request(script, "responses", tools=SUMS, max_tokens=len(model.ids(script)))
+    assert json.load(model.gateway.post("responses", **body))["error"]["code"] == "schema_not_followed"

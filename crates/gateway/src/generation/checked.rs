@@ -1,9 +1,13 @@
-//! Puts each finished choice through its schema's validator.
+//! Puts each call and each JSON answer through its validator, before the piece that makes it whole is given out.
+//!
+//! Some agents run a call as soon as its arguments parse, so the check cannot wait for the next call or for the choice's end.
 
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use relay_chat::{CallPiece, ToolCall};
 use relay_model::Model;
+use serde::de::IgnoredAny;
 
 use super::order::Order;
 use super::writer::{Finish, Piece};
@@ -13,42 +17,64 @@ use crate::schema::{Job, Schemas};
 use crate::session::batch::Task;
 use crate::session::{Caller, Step};
 
-/// Passes the pieces of a choice on, but gives an error in place of the last if the choice breaks its schema.
+/// Passes the pieces of a choice on, but gives an error in place of one that finishes a call or an answer which breaks its schema.
 pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<Piece> {
     if !order.is_checked() {
         return pieces;
     }
-    let mut so_far = Piece::default();
+    let mut unchecked = Unchecked::default();
     let inspect = move |step: Step<Piece>| {
-        let mut job = None;
-        if let Step::Output(piece) = &step {
-            so_far.parts.text += if so_far.parts.text.is_empty() && order.echo {
-                after_echo(piece)
-            } else {
-                &piece.parts.text
-            };
-            so_far.parts.calls.extend(piece.parts.calls.iter().cloned());
-            if piece.end.as_ref().is_some_and(|end| matches!(end.finish, Finish::Complete | Finish::Called)) {
-                job = bind(&order.schemas, std::mem::take(&mut so_far));
-            }
-        }
-        let (caller, field) =
-            (caller.clone(), if order.schemas.answer.is_some() { "response_format" } else { "tools" });
+        let job = match &step {
+            Step::Output(piece) => unchecked.take(&order, piece),
+            Step::Notice(_) => None,
+        };
+        let (caller, field) = (caller.clone(), if unchecked.has_calls { "tools" } else { "response_format" });
         async move { check(caller, job, field).await.map(|()| step) }
     };
     pieces.and_then(inspect).boxed()
 }
 
-/// The check of each text of a whole choice that is bound by a schema or a grammar. `None` if none is.
-fn bind(schemas: &Schemas, choice: Piece) -> Option<Job> {
-    let calls = choice.parts.whole_calls(|_| String::new());
-    if calls.is_empty() {
-        let whole = schemas.begun_json.clone() + &choice.parts.text;
-        return schemas
-            .answer
-            .clone()
-            .map(|schema| Job::Validate { schemas: vec![(schema, whole)], larks: Vec::new() });
+/// What a choice has given out, and is not whole yet.
+#[derive(Default)]
+struct Unchecked {
+    text: String,
+    call: Option<ToolCall>,
+    has_calls: bool,
+}
+
+impl Unchecked {
+    /// The check of all that `piece` makes whole. `None` if nothing binds that.
+    fn take(&mut self, order: &Order, piece: &Piece) -> Option<Job> {
+        self.text += if self.text.is_empty() && order.echo { after_echo(piece) } else { &piece.parts.text };
+        let mut whole = Vec::new();
+        for part in &piece.parts.calls {
+            match part {
+                CallPiece::Begin(name) => {
+                    let call = ToolCall { id: String::new(), name: name.clone(), arguments: String::new() };
+                    whole.extend(self.call.replace(call));
+                    self.has_calls = true;
+                }
+                CallPiece::Arguments(more) => {
+                    self.call.iter_mut().for_each(|call| call.arguments += more);
+                    let parses = |json: &str| serde_json::from_str::<IgnoredAny>(json).is_ok();
+                    whole.extend(self.call.take_if(|call| more.contains('}') && parses(&call.arguments)));
+                }
+            }
+        }
+        if piece.end.as_ref().is_some_and(|end| matches!(end.finish, Finish::Complete | Finish::Called)) {
+            if !self.has_calls {
+                let (schema, json) =
+                    (order.schemas.answer.clone()?, order.schemas.begun_json.clone() + &self.text);
+                return Some(Job::Validate { schemas: vec![(schema, json)], larks: Vec::new() });
+            }
+            whole.extend(self.call.take());
+        }
+        bind(&order.schemas, whole)
     }
+}
+
+/// The check of those `calls` that a schema or a grammar binds. `None` if none is.
+fn bind(schemas: &Schemas, calls: Vec<ToolCall>) -> Option<Job> {
     let schema_of = |name: &str| {
         // Where several tools share a name, a call need only fit one.
         let mut named = schemas.strict_tools.iter().filter(|tool| tool.name == name);
