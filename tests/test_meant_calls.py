@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness import Swarm
-from scripted import END, Scripted, in_json, object_of, tool
+from scripted import END, GO, Scripted, in_json, object_of, tool
 
 RUN = [tool("run", object_of(command={"type": "string"}))]
 DRAFT, MEANT = in_json("run", {"command": "rm -r build"}), in_json("run", {"command": "ls build"})
@@ -70,3 +70,29 @@ def test_a_stream_finishes_no_call_that_breaks_its_grammar(model, calls, done):
 def test_a_whole_call_is_checked_though_the_limit_cuts_the_answer(model, script):
     body = model.request(script, "responses", tools=SUMS, max_tokens=len(model.ids(script)))
     assert json.load(model.gateway.post("responses", **body))["error"]["code"] == "schema_not_followed"
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize(
+    "pattern, text, wrong",
+    [
+        (r"^[\w-\.]+@([\w-]+\.)+[\w-]{2,4}$", "a.b-c@d.org", "a,b@d.org"),
+        (r"^[\w-_]+$", "a-b", "a^b"),
+        (r"^[+-\d]+$", "+15-", "1,5"),
+        (r"^[.-\w]+$", "v1.5-a", "v/5"),
+        (r"^[\d-\s]+$", "1 2-3", "1.2"),
+        (r"^\<b\>\\w-$", "<b>\\w-", "b\\w-"),
+    ],
+)
+def test_a_pattern_means_what_it_does_in_javascript(model, pattern, text, wrong, strict):
+    tools = [tool("run", object_of(it={"type": "string", "pattern": pattern}), strict=strict)]
+    choice = model.chat(in_json("run", {"it": text}), tools=tools)
+    assert arguments_of(choice) == [{"it": text}] and "overruled_tokens" not in choice
+    assert model.chat(in_json("run", {"it": wrong}), tools=tools, max_tokens=60)["overruled_tokens"]
+
+
+def test_a_schema_that_no_answer_could_be_checked_against_is_refused_when_it_comes(model):
+    # The grammar never reads a definition that nothing refers to, or the items of a number.
+    schema = object_of(it={"type": "integer", "items": {"type": "string", "pattern": "[b-a]"}}) | {"$defs": {"it": {"type": "nothing"}}}
+    answer = model.gateway.post("chat/completions", messages=GO, tools=[tool("run", schema, strict=True)], max_tokens=1)
+    assert answer.status == 400 and "cannot be enforced" in json.load(answer)["error"]["message"]

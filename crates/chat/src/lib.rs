@@ -27,6 +27,7 @@ pub use draft::{DraftSession, Drafter};
 pub use grammar::{Amendment, ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
 pub use model::ChatModel;
 pub use sampler::{Pick, PickError, Sampler};
+pub use schema::{in_common_terms, with_plain_signs};
 
 use relay_model::sandbox::{Service, serve};
 use relay_model::*;

@@ -38,6 +38,7 @@ use self::turn::Ending;
 use self::unclosed::OpenThoughts;
 use crate::chat::parameter::Parameters;
 use crate::chat::{ArgumentTags, Nesting};
+use crate::schema::in_common_terms;
 use crate::{AnswerFormat, Chat, Model, PickError, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
@@ -210,7 +211,8 @@ impl Compilation<'_> {
             is_exact
                 .and_then(|()| schema_limits::check(&schema))
                 .and_then(|()| {
-                    self.tenant.compile(None, &format!("start: {}", lark::library_json(schema.clone())))
+                    self.tenant
+                        .compile(None, &format!("start: {}", lark::library_json(in_common_terms(&schema))))
                 })
                 .map_err(refusal)?;
         }

@@ -3,10 +3,12 @@
 //! A keyword that is unknown or malformed asks for nothing.
 
 mod bounds;
+mod dialects;
 mod follows;
 pub mod formats;
 
 pub use bounds::{Bound, Bounds};
+pub use dialects::{in_common_terms, with_plain_signs};
 use indexmap::{IndexMap, IndexSet};
 use percent_encoding::percent_decode_str;
 use regex::{Regex, RegexBuilder};
@@ -186,7 +188,7 @@ impl<'a> Choice<'a> {
 /// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII. There `&&`, `--` and `~~` also
 /// combine classes, which they may here only if a class follows.
 pub fn in_rust(pattern: &str) -> String {
-    let (mut plain, mut previous) = (String::new(), None);
+    let (pattern, mut plain, mut previous) = (with_plain_signs(pattern), String::new(), None);
     for (at, letter) in pattern.char_indices() {
         let is_before_class = || ["[", r"\p", r"\P"].iter().any(|it| pattern[at + 1..].starts_with(it));
         let is_doubled = previous == Some(letter) && "&-~".contains(letter) && !is_before_class();

@@ -29,7 +29,7 @@ pub enum Job {
 /// What came of a job.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
-    /// What is wrong with a text. What is wrong with a schema is left for the real compilation to say.
+    /// What is wrong with a text, or with a schema that compiles. Any other's fault is left for the real compilation to say.
     pub breach: Option<String>,
     /// By how much compiling made the process grow.
     pub grown_bytes: usize,
@@ -41,15 +41,18 @@ impl Job {
             Job::Compile { answer, tools, must_call, format } => {
                 let chat = Chat {
                     tools: tools.into_iter().filter_map(|tool| Tool::try_from(tool).ok()).collect(),
-                    response_format: answer.map_or(ResponseFormat::Text, ResponseFormat::Json),
+                    response_format: answer.clone().map_or(ResponseFormat::Text, ResponseFormat::Json),
                     tool_choice: if must_call { ToolChoice::Required } else { ToolChoice::Auto },
                     ..Chat::default()
                 };
                 // The compiler does have a budget for all that depends on the vocabulary, so any model will do.
                 let model = Model::open(&ModelSpec::Seeded(1)).expect("the seeded model needs no files");
                 let (compiler, before) = (GrammarCompiler::new(Arc::new(model)), resident_bytes());
-                let _grammar = compiler.compile(&chat, &format);
-                Outcome { breach: None, grown_bytes: resident_bytes().saturating_sub(before) }
+                let grammar = compiler.compile(&chat, &format);
+                let grown_bytes = resident_bytes().saturating_sub(before);
+                let strict = chat.tools.iter().filter(|tool| tool.strict).map(|tool| &tool.parameters);
+                let breach = grammar.ok().and_then(|_| answer.iter().chain(strict).find_map(validate::flaw));
+                Outcome { breach, grown_bytes }
             }
             Job::Validate { schemas, larks } => {
                 let breach =

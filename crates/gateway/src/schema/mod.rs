@@ -55,7 +55,7 @@ impl Default for SchemaChecker {
 }
 
 impl SchemaChecker {
-    /// Refuses a chat whose grammar is too costly to compile. It blocks while it finds out.
+    /// Refuses a chat whose grammar is too costly to compile, or whose answers could not be validated. It blocks while it finds out.
     pub fn admit(&self, chat: &Chat, format: &AnswerFormat) -> Result<Schemas, ApiError> {
         let answer = match &chat.response_format {
             ResponseFormat::Text => None,
@@ -69,8 +69,14 @@ impl SchemaChecker {
         if sandbox::is_in_use() && (answer.is_some() || !tools.is_empty()) {
             let field = if answer.is_some() { "response_format" } else { "tools" };
             let (must_call, format) = (chat.must_call(), Box::new(format.clone()));
-            let Outcome { grown_bytes, .. } =
+            let Outcome { grown_bytes, breach } =
                 self.run(Job::Compile { answer: answer.clone(), tools, must_call, format }, field)?;
+            if let Some(flaw) = breach {
+                return Err(ApiError::bad_field(
+                    field,
+                    format_args!("the schema cannot be enforced: {flaw}"),
+                ));
+            }
             grammar_bytes = grown_bytes.saturating_sub(ANY_COMPILATION_BYTES) / GROWTH_PER_KEPT_BYTE;
         }
         Ok(Schemas {

@@ -16,18 +16,29 @@ pub fn breach(schema: &Value, text: &str) -> Option<String> {
     judge(schema, text).err().map(|problem| problem.chars().take(LONGEST_MESSAGE).collect())
 }
 
+/// Why no answer could be checked against `schema`.
+pub fn flaw(schema: &Value) -> Option<String> {
+    let problem = lenient_validator(schema, &StandIns::put_into("").0).err()?;
+    Some(problem.chars().take(LONGEST_MESSAGE).collect())
+}
+
 fn judge(schema: &Value, text: &str) -> Result<(), String> {
     let no_json = |error| format!("it is no JSON: {error}");
     serde_json::from_str::<IgnoredAny>(text).map_err(no_json)?;
     let (stand_ins, text) = StandIns::put_into(text);
     let answer: Value = read_deep(&text).map_err(no_json)?;
-    let validator = validator(schema, &stand_ins)
-        .or_else(|_| validator(&tidied(schema), &stand_ins))
-        .map_err(|problem| format!("it cannot be checked, since the schema is malformed: {problem}"))?;
+    let validator = lenient_validator(schema, &stand_ins)?;
     let verdict = validator.validate(&answer);
     verdict.map_err(|error| {
         stand_ins.explain(format!("at `{}`: {error}", error.instance_path()), error.instance())
     })
+}
+
+fn lenient_validator(schema: &Value, stand_ins: &StandIns) -> Result<Validator, String> {
+    let schema = relay_chat::in_common_terms(schema);
+    validator(&schema, stand_ins)
+        .or_else(|_| validator(&tidied(&schema), stand_ins))
+        .map_err(|problem| format!("it cannot be checked, since the schema is malformed: {problem}"))
 }
 
 fn validator(schema: &Value, stand_ins: &StandIns) -> Result<Validator, String> {
