@@ -38,7 +38,7 @@ def ask(gateway, lark, **fields):
     return answer["error"]["code"] if answer.get("error") else answer["output"][0]["input"]
 
 
-@pytest.mark.parametrize("lark", [PATCHES, NESTED, 'start: /\\S+/+\n%ignore /\\s+/', "no Lark at all"])
+@pytest.mark.parametrize("lark", [PATCHES, NESTED, 'start: /\\S+/+\n%ignore /\\s+/'])
 def test_a_valid_input_is_unchanged(patcher, lark):
     assert ask(patcher, lark) == PATCH
 

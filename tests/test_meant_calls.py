@@ -96,3 +96,28 @@ def test_a_schema_that_no_answer_could_be_checked_against_is_refused_when_it_com
     schema = object_of(it={"type": "integer", "items": {"type": "string", "pattern": "[b-a]"}}) | {"$defs": {"it": {"type": "nothing"}}}
     answer = model.gateway.post("chat/completions", messages=GO, tools=[tool("run", schema, strict=True)], max_tokens=1)
     assert answer.status == 400 and "cannot be enforced" in json.load(answer)["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    "regex",
+    [
+        r"SELECT\b[a-z ]{1,9}",
+        r"(?m)^SELECT [a-z ]{1,9}$",
+        r"(?:SELECT [a-z]{1,9}(?:;|$))+",
+        r"(?!DROP)[A-Za-z ]{1,20}",
+        r"(?x) SELECT \b \s [a-z]+  # no other",
+    ],
+)
+def test_a_regex_that_sampling_cannot_follow_is_checked(model, regex):
+    def answer(text):
+        body = model.request(in_json("f", {"input": text}), "responses", tools=custom("regex", regex))
+        return json.load(model.gateway.post("responses", **body))
+
+    assert answer("SELECT name")["output"][0]["input"] == "SELECT name"
+    assert answer("DROP TABLE users")["error"]["code"] == "schema_not_followed"
+
+
+@pytest.mark.parametrize("syntax, definition", [("regex", "(a"), ("regex", "a)|(b"), ("lark", "no Lark at all"), ("gbnf", 'root ::= "a"')])
+def test_a_grammar_that_cannot_be_read_is_refused_when_it_comes(model, syntax, definition):
+    answer = model.gateway.post("responses", input="Go.", tools=custom(syntax, definition), max_output_tokens=1)
+    assert (answer.status, json.load(answer)["error"]["param"]) == (400, "tools")

@@ -43,17 +43,17 @@ impl LarkGrammar<'_> {
         Rules::read(self.0)?.expand(&mut &["start"][..], None, DEEPEST)
     }
 
-    /// Whether `text` follows it. `None` if the grammar cannot be read. This may take any time and memory, so call it in a sandbox.
-    pub fn accepts(&self, text: &str) -> Option<bool> {
+    /// Whether `text` follows it. An error says why the grammar cannot be read. This may take any time and memory, so call it in a sandbox.
+    pub fn accepts(&self, text: &str) -> Result<bool, String> {
         if let Some(regex) = self.as_regex().and_then(|regex| Regex::new(&format!("^{regex}$")).ok()) {
-            return Some(regex.is_match(text));
+            return Ok(regex.is_match(text));
         }
         let mut matchers = Matchers::default();
-        matchers.handle(Request::Vocabulary((0..=u8::MAX).map(|byte| vec![byte]).collect())).ok()?;
-        matchers.handle(Request::Compile(Some(0), self.0.into())).ok()?;
+        matchers.handle(Request::Vocabulary((0..=u8::MAX).map(|byte| vec![byte]).collect()))?;
+        matchers.handle(Request::Compile(Some(0), self.0.into()))?;
         // Lark also ignores what comes before the first terminal and after the last, and the library does not.
         let texts = [text, text.trim(), text.trim_start(), text.trim_end()];
-        Some(texts[..if self.0.contains("%ignore") { 4 } else { 1 }].iter().any(|text| {
+        Ok(texts[..if self.0.contains("%ignore") { 4 } else { 1 }].iter().any(|text| {
             let steps = [
                 Request::Copy { from: 0, to: 1 },
                 Request::Consume(1, text.bytes().map(u32::from).collect()),

@@ -4,6 +4,7 @@ use relay_chat::{LarkGrammar, ToolCall};
 use serde_json::{Value, json};
 
 use crate::error::ApiError;
+use crate::schema::InputGrammar;
 
 const ARGUMENT: &str = "input";
 
@@ -13,12 +14,11 @@ pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
     let rule = match (format["type"].as_str(), grammar["syntax"].as_str().zip(grammar["definition"].as_str()))
     {
         (None | Some("text"), None) => String::new(),
-        (Some("grammar"), Some((syntax, definition))) => {
+        (Some("grammar"), Some((syntax @ ("lark" | "regex"), definition))) => {
             format!(" It must follow this {syntax} grammar:\n{definition}")
         }
         _ => {
-            let advice =
-                "a custom tool's `format` is `text`, or a `grammar` with its `syntax` and `definition`";
+            let advice = "a custom tool's `format` is `text`, or a `grammar` with a `definition` and the `syntax` `lark` or `regex`";
             return Err(ApiError::bad_field("tools", advice));
         }
     };
@@ -34,8 +34,14 @@ pub fn as_function(tool: &Value) -> Result<Value, ApiError> {
     )
 }
 
+/// What each of a `tool`'s inputs is checked against.
+pub fn input_grammar(tool: &Value) -> Option<InputGrammar> {
+    let regex = definition(tool, "regex").map(|it| InputGrammar::Regex(it.into()));
+    regex.or_else(|| Some(InputGrammar::Lark(definition(tool, "lark")?.into())))
+}
+
 /// The text of a `tool`'s grammar, if it has this `syntax`.
-pub fn definition<'a>(tool: &'a Value, syntax: &str) -> Option<&'a str> {
+fn definition<'a>(tool: &'a Value, syntax: &str) -> Option<&'a str> {
     grammar(tool)["definition"].as_str().filter(|_| grammar(tool)["syntax"] == syntax)
 }
 

@@ -65,7 +65,7 @@ impl Unchecked {
             if !self.has_calls {
                 let (schema, json) =
                     (order.schemas.answer.clone()?, order.schemas.begun_json.clone() + &self.text);
-                return Some(Job::Validate { schemas: vec![(schema, json)], larks: Vec::new() });
+                return Some(Job::Validate { schemas: vec![(schema, json)], inputs: Vec::new() });
             }
             whole.extend(self.call.take());
         }
@@ -80,14 +80,14 @@ fn bind(schemas: &Schemas, calls: Vec<ToolCall>) -> Option<Job> {
         let mut named = schemas.strict_tools.iter().filter(|tool| tool.name == name);
         named.next().filter(|_| named.next().is_none()).map(|tool| tool.parameters.clone())
     };
-    let larks = Vec::from_iter(
+    let inputs = Vec::from_iter(
         calls
             .iter()
-            .filter_map(|call| Some((schemas.larks.get(&call.name)?.clone(), custom_tool::input(call)))),
+            .filter_map(|call| Some((schemas.inputs.get(&call.name)?.clone(), custom_tool::input(call)))),
     );
     let schemas =
         Vec::from_iter(calls.into_iter().filter_map(|call| Some((schema_of(&call.name)?, call.arguments))));
-    (schemas.len() + larks.len() > 0).then_some(Job::Validate { schemas, larks })
+    (schemas.len() + inputs.len() > 0).then_some(Job::Validate { schemas, inputs })
 }
 
 /// The text of a piece's last token. An echoed prompt comes in one piece with the first generated token.

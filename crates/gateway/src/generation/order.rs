@@ -54,7 +54,7 @@ impl Order {
     pub fn is_checked(&self) -> bool {
         self.schemas.answer.is_some()
             || !self.schemas.strict_tools.is_empty()
-            || !self.schemas.larks.is_empty()
+            || !self.schemas.inputs.is_empty()
     }
 
     pub fn scores_prompt(&self) -> bool {

@@ -1,14 +1,15 @@
 //! Work on a caller's schemas, in a form that can be sent to the sandbox.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use relay_chat::{AnswerFormat, Chat, GrammarCompiler, LarkGrammar, ResponseFormat, Tool, ToolChoice};
+use relay_chat::{AnswerFormat, Chat, GrammarCompiler, ResponseFormat, Tool, ToolChoice};
 use relay_model::sandbox::{Service, resident_bytes};
 use relay_model::{Model, ModelSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::validate;
+use super::{InputGrammar, validate};
 
 /// Work whose cost a caller's schema decides.
 #[derive(Serialize, Deserialize)]
@@ -19,10 +20,12 @@ pub enum Job {
         must_call: bool,
         format: Box<AnswerFormat>,
     },
-    /// Schemas and Lark grammars, each with a text that should follow it.
+    /// The grammars of custom tools, by their names.
+    Read(BTreeMap<String, InputGrammar>),
+    /// Schemas and such grammars, each with a text that should follow it.
     Validate {
         schemas: Vec<(Value, String)>,
-        larks: Vec<(String, String)>,
+        inputs: Vec<(InputGrammar, String)>,
     },
 }
 
@@ -54,13 +57,23 @@ impl Job {
                 let breach = grammar.ok().and_then(|_| answer.iter().chain(strict).find_map(validate::flaw));
                 Outcome { breach, grown_bytes }
             }
-            Job::Validate { schemas, larks } => {
-                let breach =
-                    schemas.iter().find_map(|(schema, text)| validate::breach(schema, text)).or_else(|| {
-                        let is_broken =
-                            larks.iter().any(|(lark, text)| LarkGrammar(lark).accepts(text) == Some(false));
-                        is_broken.then(|| "a custom tool's input does not follow its Lark grammar".into())
-                    });
+            Job::Read(grammars) => {
+                let breach = grammars.iter().find_map(|(name, grammar)| {
+                    Some(format!(
+                        "the grammar of `{name}` cannot be read: {:.300}",
+                        grammar.accepts("").err()?
+                    ))
+                });
+                Outcome { breach, ..Outcome::default() }
+            }
+            Job::Validate { schemas, inputs } => {
+                let of_input = |(grammar, text): &(InputGrammar, String)| match grammar.accepts(text) {
+                    Ok(true) => None,
+                    Ok(false) => Some("a custom tool's input does not follow its grammar".into()),
+                    Err(problem) => Some(format!("a custom tool's input cannot be checked: {problem:.300}")),
+                };
+                let breach = schemas.iter().find_map(|(schema, text)| validate::breach(schema, text));
+                let breach = breach.or_else(|| inputs.iter().find_map(of_input));
                 Outcome { breach, ..Outcome::default() }
             }
         }

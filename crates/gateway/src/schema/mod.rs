@@ -4,6 +4,7 @@
 //! its own, where it holds up no other. And its grammars have had holes, so each finished answer is also put through a
 //! validator. A schema can make that costly too, so it runs in such a sandbox as well.
 
+mod input_grammar;
 mod job;
 mod numbers;
 mod validate;
@@ -18,6 +19,7 @@ use relay_model::sandbox::{self, Cost, Failure, Sandbox, Service};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
+pub use self::input_grammar::InputGrammar;
 pub use self::job::Job;
 use self::job::{Jobs, Outcome};
 use crate::error::ApiError;
@@ -37,8 +39,8 @@ pub struct Schemas {
     /// What the caller has written of that answer.
     pub begun_json: String,
     pub strict_tools: Vec<Tool>,
-    /// The Lark grammars of custom tools, by their names.
-    pub larks: BTreeMap<String, String>,
+    /// The grammars of custom tools, by their names.
+    pub inputs: BTreeMap<String, InputGrammar>,
     /// An estimate of the memory that each copy of their grammar takes.
     pub grammar_bytes: usize,
 }
@@ -83,9 +85,18 @@ impl SchemaChecker {
             answer,
             begun_json: format.begun_json.clone(),
             grammar_bytes,
-            larks: BTreeMap::new(),
+            inputs: BTreeMap::new(),
             strict_tools: callable.filter(|tool| tool.strict).cloned().collect(),
         })
+    }
+
+    /// Refuses the grammars of custom tools, unless an input can be checked against each. It blocks while it finds out.
+    pub fn admit_inputs(&self, grammars: &BTreeMap<String, InputGrammar>) -> Result<(), ApiError> {
+        if grammars.is_empty() {
+            return Ok(());
+        }
+        let flaw = self.run(Job::Read(grammars.clone()), "tools")?.breach;
+        flaw.map_or(Ok(()), |flaw| Err(ApiError::bad_field("tools", flaw)))
     }
 
     pub fn run(&self, job: Job, field: &'static str) -> Result<Outcome, ApiError> {

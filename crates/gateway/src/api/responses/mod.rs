@@ -121,7 +121,8 @@ impl Reply for ResponseObject {
         let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();
         let mut order = order::for_chat(fields, served, (&chat, "input"), limit)?;
-        order.schemas.larks = std::mem::take(&mut origins.larks);
+        served.schemas.admit_inputs(&origins.inputs)?;
+        order.schemas.inputs = std::mem::take(&mut origins.inputs);
         Ok((
             order,
             ResponseObject {

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::api::custom_tool;
 use crate::api::loaded_tools::LoadedTools;
 use crate::error::ApiError;
+use crate::schema::InputGrammar;
 
 /// That of the tools which name none.
 const DEFAULT_NAMESPACE: &str = "functions";
@@ -26,8 +27,8 @@ pub struct Tools {
 #[derive(Default)]
 pub struct Origins {
     all: BTreeMap<String, Origin>,
-    /// The Lark grammars of custom tools.
-    pub larks: BTreeMap<String, String>,
+    /// The grammars of custom tools.
+    pub inputs: BTreeMap<String, InputGrammar>,
 }
 
 #[derive(PartialEq)]
@@ -99,7 +100,7 @@ impl Tools {
             Some(SEARCH) => (Kind::Search, false),
             _ => (Kind::Function, entry["defer_loading"] == true),
         };
-        let lark = custom_tool::definition(&entry, "lark").filter(|_| kind == Kind::Custom).map(String::from);
+        let grammar = custom_tool::input_grammar(&entry).filter(|_| kind == Kind::Custom);
         match kind {
             Kind::Function => {}
             Kind::Custom => entry = custom_tool::as_function(&entry)?,
@@ -114,8 +115,8 @@ impl Tools {
             return Err(ApiError::bad_field("tools", problem));
         }
         self.origins.all.insert(tool.name.clone(), origin);
-        self.origins.larks.remove(&tool.name);
-        self.origins.larks.extend(lark.map(|lark| (tool.name.clone(), lark)));
+        self.origins.inputs.remove(&tool.name);
+        self.origins.inputs.extend(grammar.map(|it| (tool.name.clone(), it)));
         Ok((tool, is_deferred))
     }
 }
