@@ -169,6 +169,7 @@ Read these first, in this order.
 | [key-order](key-order.md) | a call's arguments may come in any order |
 | [valid-spellings](valid-spellings.md) | a grammar forbids only what is invalid, or has no end |
 | [overruling](overruling.md) | a model that wants an invalid value is overruled, and the answer says so |
+| [drawing-again](drawing-again.md) | a forbidden number is drawn again, and a rare spelling is tried |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
 
 ## The lab and CI

@@ -1,5 +1,7 @@
 # A model that wants an invalid value is overruled, and the answer says so
 
+Numbers are no longer amended as this page says, but [drawn again](drawing-again.md).
+
 **Problem.** A grammar read the logits to tell whether a model had a number "in mind", and failed the request if it would have had to make that number another. The rule had
 thresholds and lists of bytes, and seven commits. The last broke the test of the one before it. It also failed 9 of 24 forced calls of SmolLM2-135M, which was asked for a
 percentage under a `maximum` of 1. Other servers give a call there.

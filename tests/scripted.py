@@ -1,6 +1,7 @@
 """A checkpoint whose tokens are the bytes and some longer words. A request says what it wants to write, by replacing its block's output."""
 
 import json
+import re
 
 import numpy as np
 from actor import replace
@@ -65,12 +66,13 @@ class Scripted:
             (folder / f"{name}.json").write_text(json.dumps(content))
 
     def ids(self, text):
-        """The longest token first."""
-        ids, rest = [], text.encode()
-        while rest:
-            word = next(rest[:size] for size in range(self.longest, 0, -1) if rest[:size] in self.id_of)
-            ids.append(self.id_of[word])
-            rest = rest[len(word) :]
+        """The marks, and between them the longest token first."""
+        ids = []
+        for rest in map(str.encode, re.split(f"({'|'.join(MARKS)})", text)):
+            while rest:
+                word = next(rest[:size] for size in range(self.longest, 0, -1) if rest[:size] in self.id_of)
+                ids.append(self.id_of[word])
+                rest = rest[len(word) :]
         return ids
 
     def spell(self, ids):

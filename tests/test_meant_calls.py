@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import Swarm
+from harness import Swarm, reference
 from scripted import END, GO, Scripted, in_json, object_of, tool
 
 RUN = [tool("run", object_of(command={"type": "string"}))]
@@ -121,3 +121,16 @@ def test_a_regex_that_sampling_cannot_follow_is_checked(model, regex):
 def test_a_grammar_that_cannot_be_read_is_refused_when_it_comes(model, syntax, definition):
     answer = model.gateway.post("responses", input="Go.", tools=custom(syntax, definition), max_output_tokens=1)
     assert (answer.status, json.load(answer)["error"]["param"]) == (400, "tools")
+
+
+def test_a_stream_gives_no_token_that_is_taken_back(model):
+    form = {"type": "json_schema", "schema": {"type": "array", "items": {"type": "integer", "multipleOf": 100}}}
+    # Each number is drawn again from its third digit, and the last loses its fraction.
+    body = model.request("[1918,2345,700.5]", response_format=form, afterwards=("]", END), logprobs=True)
+    lines = model.gateway.post("chat/completions", **body, stream=True)
+    parts = [json.loads(line.removeprefix(b"data: "))["choices"][0] for line in lines if line.startswith(b"data: {")]
+    text, tokens = "".join(part["delta"].get("content") or "" for part in parts), [id for part in parts for id in part.get("token_ids", [])]
+    assert json.loads(text) == [1900, 2300, 700] and text == model.spell(tokens)
+    alone = reference(body.pop("messages"), model=model.folder, **body)
+    assert (alone["tokens"], alone["digest"], alone["overruled_tokens"]) == (tokens, parts[-1]["digest"], parts[-1]["overruled_tokens"])
+    assert reference(GO, model=model.folder, claimed=tokens, **body) == alone

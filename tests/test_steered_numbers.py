@@ -1,6 +1,7 @@
 """A valid answer is never changed. Any other is made valid, never by an exponent, and says where the model was overruled."""
 
 import json
+import re
 import warnings
 
 import actor
@@ -49,24 +50,38 @@ def counter(tmp_path_factory):
         yield gateway
 
 
+# Each schema forbids 2.5. What is left of that is the model's own, and it draws the rest.
+INSTEAD = [(INTEGER, "2"), (SHARE, "[01]"), ({"enum": [25, 7]}, "25"), ({"minimum": 100}, "20[0-9]")]
+
+
+def spelt(gateway, tokens):
+    return json.load(request(f"{gateway.url}/detokenize", "POST", {"tokens": tokens, "skip_special_tokens": True}))["prompt"]
+
+
 @pytest.mark.parametrize("script, number, written", [
-    ("fraction", INTEGER, "2.0"), ("fraction", SHARE, "1"), ("fraction", {"enum": [25, 7]}, "25"), ("fraction", {"minimum": 100}, "200"),
-    ("percent", SHARE, "1"), ("unit", NUMBER, "1.12"),
+    *(("fraction", *case) for case in INSTEAD), ("percent", SHARE, "[01]"), ("unit", NUMBER, r"1\.12"),
 ], ids=str)
 def test_a_forbidden_number_becomes_a_valid_one_with_no_exponent_as_in_the_reference(counter, script, number, written):
-    asked = STEADY | {"response_format": as_format(number)}
+    asked = STEADY | {"response_format": as_format(number), "logprobs": True}
     [choice] = json.load(counter.post("chat/completions", messages=asking(script), **asked))["choices"]
-    assert (choice["message"]["content"].replace(" }", "}"), choice["finish_reason"]) == (f'{{"n": {written}}}', "stop")
+    text = choice["message"]["content"]
+    assert re.fullmatch(f'{{"n": {written} ?}}', text) and choice["finish_reason"] == "stop"
+    assert text == spelt(counter, choice["token_ids"]) == "".join(it["token"] for it in choice["logprobs"]["content"])
     alone = reference(asking(script), model=counter.folder, **asked)
-    assert (alone["text"], alone["tokens"]) == (choice["message"]["content"], choice["token_ids"])
-    assert alone["overruled_tokens"] == choice["overruled_tokens"] and choice["overruled_tokens"][0] == 2
+    assert (alone["text"], alone["tokens"], alone["digest"]) == (text, choice["token_ids"], choice["digest"])
+    # The script's second token has the number, and its first has the start of `percent`'s.
+    assert alone["overruled_tokens"] == choice["overruled_tokens"] and choice["overruled_tokens"][0] == (script != "percent")
 
 
+@pytest.mark.parametrize("number, written", INSTEAD, ids=str)
 @pytest.mark.parametrize("strict", [False, True])
-def test_so_does_one_in_a_call(counter, strict):
-    tools = [{"type": "function", "function": {"name": "f", "parameters": with_field(INTEGER), "strict": strict}}]
-    [choice] = json.load(counter.post("chat/completions", messages=asking("call"), tools=tools, **STEADY))["choices"]
-    assert choice["message"]["tool_calls"][0]["function"]["arguments"] == '{"n": 2.0  }' and choice["overruled_tokens"][0] == 2
+@pytest.mark.parametrize("tool_choice", ["auto", "required"])
+def test_so_does_one_in_a_call(counter, number, written, strict, tool_choice):
+    tools = [{"type": "function", "function": {"name": "f", "parameters": with_field(number), "strict": strict}}]
+    [choice] = json.load(counter.post("chat/completions", messages=asking("call"), tools=tools, tool_choice=tool_choice, **STEADY))["choices"]
+    [call] = choice["message"]["tool_calls"]
+    assert re.fullmatch(f'{{"n": {written} *}}', call["function"]["arguments"]) and choice["overruled_tokens"][0] == 1
+    assert call["function"]["arguments"] in spelt(counter, choice["token_ids"]) and choice["finish_reason"] == "tool_calls"
 
 
 @pytest.mark.parametrize("path, stream", [("v1/messages", False), ("api/chat", False), ("api/chat", True)])
@@ -102,7 +117,7 @@ def values_of(key, within):
 
 
 @pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize("script, value, places", [("fraction", 2, [2]), ("millions", 3_500_000, [])])
+@pytest.mark.parametrize("script, value, places", [("fraction", 2, [1]), ("millions", 3_500_000, [])])
 def test_every_api_tells_whether_the_model_was_overruled(counter, stream, script, value, places):
     for path, asked, key in every_api(INTEGER, script):
         lines = request(counter.url + path, "POST", asked | {"stream": stream}).read().decode().splitlines()
@@ -114,8 +129,8 @@ def test_every_api_tells_whether_the_model_was_overruled(counter, stream, script
 
 def test_the_python_client_warns_only_if_the_model_was_overruled(counter):
     client, asked = Client(counter.url), STEADY | {"response_format": as_format(INTEGER)}
-    with pytest.warns(OverruledWarning, match=r"tokens \[2"):
-        assert client.generate(asking("fraction"), **asked) == '{"n": 2.0}'
+    with pytest.warns(OverruledWarning, match=r"tokens \[1"):
+        assert client.generate(asking("fraction"), **asked) == '{"n": 2}'
     with warnings.catch_warnings():
         warnings.simplefilter("error", OverruledWarning)
         assert client.generate(asking("millions"), **asked) == "".join(SCRIPTS["millions"])
@@ -176,7 +191,7 @@ def test_a_forbidden_number_that_the_caller_has_begun_gets_no_exponent_either(ta
 
 
 @pytest.mark.parametrize("begun, number, wishes, rest", [
-    ("1", {"enum": [10, 25]}, "}0", "0}"), ("1.", INTEGER, "Me0}", "0}"), ("20", INTEGER | {"multipleOf": 15}, "}01", "10}"), ("", SHARE, "9}0", "1}"),
+    ("1", {"enum": [10, 25]}, "}0", "0}"), ("1.", INTEGER, "Me0}", "0}"), ("20", INTEGER | {"multipleOf": 15}, "}01", "10}"), ("", SHARE, "9}0", "0}"),
 ])
 def test_a_number_that_more_digits_make_valid_gets_them(talker, begun, number, wishes, rest):
     assert going_on(talker, begun, number, wishes) == rest

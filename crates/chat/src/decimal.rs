@@ -75,6 +75,26 @@ impl Decimal {
         digits.fold(0, |rest, digit| (rest * 10 + u128::from(digit - b'0')) % modulus) == 0
     }
 
+    /// With no exponent. `None` if that takes more zeros than any 64-bit float has.
+    pub(crate) fn plain(&self) -> Option<String> {
+        let point = Some(self.point).filter(|point| point.abs() <= 324)?;
+        let zeros = |count: i128| "0".repeat(count.max(0) as usize);
+        let padded = zeros(1 - point) + &self.digits + &zeros(self.last_place());
+        let (whole, fraction) = padded.split_at(point.max(1) as usize);
+        Some(self.signed(whole, fraction))
+    }
+
+    /// With one digit before the point.
+    pub(crate) fn scientific(&self) -> String {
+        let (whole, fraction) = self.digits.split_at_checked(1).unwrap_or(("0", ""));
+        format!("{}e{}", self.signed(whole, fraction), self.point - 1)
+    }
+
+    fn signed(&self, whole: &str, fraction: &str) -> String {
+        [if self.sign < 0 { "-" } else { "" }, whole, if fraction.is_empty() { "" } else { "." }, fraction]
+            .concat()
+    }
+
     /// The power of ten that its last digit counts.
     fn last_place(&self) -> i128 {
         self.point - self.digits.len() as i128

@@ -24,9 +24,9 @@ pub use chat::{
 };
 pub use decimal::Decimal;
 pub use draft::{DraftSession, Drafter};
-pub use grammar::{Amendment, ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
+pub use grammar::{ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
 pub use model::ChatModel;
-pub use sampler::{Pick, PickError, Sampler};
+pub use sampler::{Draw, Pick, PickError, Sampler};
 pub use schema::{in_common_terms, with_plain_signs};
 
 use relay_model::sandbox::{Service, serve};

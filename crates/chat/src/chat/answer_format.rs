@@ -32,9 +32,6 @@ pub struct AnswerFormat {
     pub begun_json: String,
     /// Neither a schema nor a forced call binds what follows the thoughts.
     pub(crate) has_free_text: bool,
-    /// What is no call is JSON.
-    #[serde(skip)]
-    pub(super) is_json: bool,
     /// Those that may be called.
     #[serde(skip)]
     tools: Arc<[Tool]>,
@@ -44,10 +41,7 @@ impl AnswerFormat {
     /// For a prompt that the caller has written itself. Only tools make it an assistant's turn.
     pub fn of_raw_prompt(chat: &Chat, model: &Model) -> AnswerFormat {
         if chat.tools.is_empty() {
-            return AnswerFormat {
-                is_json: chat.response_format != ResponseFormat::Text,
-                ..AnswerFormat::default()
-            };
+            return AnswerFormat::default();
         }
         let template = &model.chat_template();
         let thoughts = ThoughtFormat::of_template(template);
@@ -75,7 +69,6 @@ impl AnswerFormat {
             forbidden_calls,
             begun_json: begun.map_or("", json_at_end).into(),
             has_free_text: chat.response_format == ResponseFormat::Text && !chat.must_call(),
-            is_json: chat.response_format != ResponseFormat::Text,
             tools: chat.callable_tools().cloned().collect(),
         }
     }

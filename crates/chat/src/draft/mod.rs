@@ -165,6 +165,6 @@ impl DraftSession {
 }
 
 /// How many tokens two texts begin with alike.
-pub(crate) fn shared_prefix(a: &[u32], b: &[u32]) -> usize {
+pub(crate) fn shared_prefix<T: PartialEq>(a: &[T], b: &[T]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }

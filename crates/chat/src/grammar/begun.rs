@@ -8,11 +8,11 @@ impl Grammar {
         if json.is_empty() {
             return Ok(self);
         }
-        let tokens = self.spell(json)?;
+        let tokens = self.spell(json.as_bytes())?;
         self.consume(&tokens).map_err(|_| {
             error("response_format", "no JSON that follows it begins as the assistant's last message does")
         })?;
-        self.begun = tokens.len();
+        (self.begun, self.settled) = (tokens.len(), tokens.len());
         Ok(self)
     }
 }

@@ -1,6 +1,7 @@
 //! All that calls `llguidance`. It runs in a sandbox, since one step of a matcher can take any time and memory.
 
 use super::first_line;
+use crate::Model;
 use crate::controls::FLAG;
 use crate::sandbox::Service;
 use llguidance::api::TopLevelGrammar;
@@ -37,7 +38,9 @@ pub enum Request {
         to: u64,
     },
     /// Asks for any tokens that spell a text.
-    Spell(String),
+    Spell(Vec<u8>),
+    /// Asks what could follow a text, and does not take it.
+    Probe(u64, Vec<u8>),
     Mask(u64),
     Consume(u64, Vec<u32>),
     /// Takes back so many tokens.
@@ -53,9 +56,20 @@ pub enum Reply {
     /// A bit for each token, and one more each for the end and for a flag.
     Mask(Vec<u32>),
     Tokens(Vec<u32>),
+    /// `None` if the text itself may not come.
+    Probed(Option<Next>),
     Consumed {
         is_complete: bool,
     },
+}
+
+/// What may follow a text.
+#[derive(Serialize, Deserialize)]
+pub struct Next {
+    /// Those of ASCII.
+    pub letters: Vec<u8>,
+    /// Whether the answer may end.
+    pub is_end: bool,
 }
 
 impl Service for Matchers {
@@ -81,7 +95,12 @@ impl Service for Matchers {
             }
             Request::Spell(text) => {
                 let trie = self.factory.as_ref().expect("the vocabulary comes first").tok_env().tok_trie();
-                return Ok(Reply::Tokens(trie.greedy_tokenize(text.as_bytes())));
+                return Ok(Reply::Tokens(trie.greedy_tokenize(&text)));
+            }
+            Request::Probe(id, text) => {
+                let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
+                let trie = self.factory.as_ref().expect("the vocabulary comes first").tok_env().tok_trie();
+                return probe(matcher, trie, &text).map(Reply::Probed);
             }
             Request::Mask(id) => {
                 let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
@@ -110,13 +129,37 @@ impl Service for Matchers {
     }
 }
 
+fn probe(matcher: &mut Matcher, trie: &TokTrie, text: &[u8]) -> Result<Option<Next>, String> {
+    let spelt = trie.greedy_tokenize(text);
+    let mut takes = |next: Option<u32>| {
+        let tokens = Vec::from_iter(spelt.iter().copied().chain(next));
+        matcher.validate_tokens(&tokens).map(|count| count == tokens.len()).map_err(first_line)
+    };
+    if spelt.iter().map(|&token| trie.token(token).len()).sum::<usize>() < text.len() || !takes(None)? {
+        return Ok(None);
+    }
+    let mut letters = Vec::new();
+    for (letter, token) in (0..0x80).filter_map(|letter| Some((letter, trie.token_id(&[letter])?))) {
+        letters.extend(takes(Some(token))?.then_some(letter));
+    }
+    Ok(Some(Next { letters, is_end: takes(Some(trie.eos_token()))? }))
+}
+
+/// What the matcher takes a `token` of the model's for.
+pub fn word(model: &Model, token: u32) -> Vec<u8> {
+    match String::from_utf8(model.token_spelling(token)) {
+        Ok(text) => model.markers().flagged(&text).into_bytes(),
+        Err(error) => error.into_bytes(),
+    }
+}
+
 fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
     let is_unfit = |word: &[u8]| word.len() > LONGEST_TOKEN || word.contains(&TokTrie::SPECIAL_TOKEN_MARKER);
     words.iter_mut().filter(|word| is_unfit(word)).for_each(Vec::clear);
     // The matcher gets an end token of its own, after the model's tokens, because a model may have none or several.
     let end = words.len() as u32;
     words.push([&[TokTrie::SPECIAL_TOKEN_MARKER][..], b"end"].concat());
-    // No token of the model's is a flag alone, so only we can lead it into the rules for a number with no exponent.
+    // No token of the model's is a flag alone, so only we can lead it into one way to write a number.
     words.push(FLAG.to_string().into());
     let tokens: TokEnv =
         Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 2, end), &words)));

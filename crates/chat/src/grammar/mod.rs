@@ -13,14 +13,17 @@ mod matchers;
 mod nested;
 mod numbers;
 mod objects;
+mod open_number;
 mod overrule;
 mod pool;
+mod redraw;
 mod schema_limits;
 mod strings;
 mod tagged;
 mod terminal;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod turn;
 mod unclosed;
 
@@ -29,17 +32,20 @@ pub(crate) use self::drafts::DraftGrammar;
 pub use self::lark::GrammarError;
 use self::lark::{Markup, error};
 pub(crate) use self::matchers::Matchers;
-use self::matchers::{Reply, Request};
+use self::matchers::{Next, Reply, Request, word};
 use self::objects::{PUNCTUATION, Writer};
-pub(crate) use self::overrule::number_start;
-pub use self::overrule::{Amendment, ForbiddenNumber};
+use self::open_number::is_in_number;
+use self::overrule::Pardon;
 use self::pool::{Handle, Pool, Recipe, TOKENS_PER_PIECE, Tenant};
+pub use self::redraw::ForbiddenNumber;
+use self::redraw::Redraw;
 use self::turn::Ending;
 use self::unclosed::OpenThoughts;
 use crate::chat::parameter::Parameters;
 use crate::chat::{ArgumentTags, Nesting};
+use crate::controls::FLAG;
 use crate::schema::in_common_terms;
-use crate::{AnswerFormat, Chat, Model, PickError, ResponseFormat, Tool, ToolChoice};
+use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -50,6 +56,9 @@ use std::thread;
 const COMPILER_STACK_BYTES: usize = 256 << 20;
 /// How many levels of values a schema binds. The first bounds the stack, and each other is tried if the rules are still too large.
 const LEVELS: [usize; 4] = [200, 4, 2, 1];
+
+/// How many tokens of one number may be held back from the caller. Digits in a text are held as well.
+const MOST_UNSETTLED: usize = 64;
 
 /// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
 pub struct GrammarCompiler {
@@ -67,6 +76,13 @@ pub struct Grammar {
     tokens: Vec<u32>,
     /// How many of them spell what the caller has written.
     begun: usize,
+    /// How many of them are not taken back in any case.
+    settled: usize,
+    /// The answer's tokens after those, while its number is on [`trial`].
+    on_trial: Vec<u32>,
+    redraw: Option<Redraw>,
+    /// For the token that was last wanted.
+    pardon: Option<(u32, Pardon)>,
     thoughts: Option<OpenThoughts>,
 }
 
@@ -145,7 +161,6 @@ impl Compilation<'_> {
             lark = self.lark(chat, format, tools)?;
             self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
         }
-        let matcher = self.tenant.new_handle();
         let compiled = Compiled {
             model: self.compiler.model.clone(),
             tenant: self.tenant,
@@ -155,8 +170,7 @@ impl Compilation<'_> {
             banned,
             end_tokens,
         };
-        let thoughts = OpenThoughts::of(format);
-        Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new(), begun: 0, thoughts }
+        Grammar { thoughts: OpenThoughts::of(format), ..Grammar::new(Arc::new(compiled), Vec::new()) }
             .after(&format.begun_json)
     }
 
@@ -243,6 +257,14 @@ impl Compilation<'_> {
 }
 
 impl Grammar {
+    /// For an answer that is `begun` with these tokens. Its matcher is made at its first step.
+    fn new(compiled: Arc<Compiled>, begun: Vec<u32>) -> Grammar {
+        let (matcher, (on_trial, redraw, pardon, thoughts)) =
+            (compiled.tenant.new_handle(), Default::default());
+        let (tokens, begun, settled) = (begun.clone(), begun.len(), begun.len());
+        Grammar { compiled, matcher, tokens, begun, settled, on_trial, redraw, pardon, thoughts }
+    }
+
     /// Whether each token of a vocabulary of this size may come next.
     pub(crate) fn allowed(&mut self, vocabulary: u32) -> Result<Vec<bool>, GrammarError> {
         let has = self.mask()?;
@@ -254,32 +276,39 @@ impl Grammar {
         Ok(allowed)
     }
 
-    /// Changes what is `allowed` next, now that the model has `wanted` a token. That stands if it is allowed afterwards.
-    pub(crate) fn rule(
-        &mut self,
-        wanted: u32,
-        allowed: &mut Vec<bool>,
-    ) -> Result<Option<Amendment>, PickError> {
-        match self.way_out_of_thoughts(wanted)? {
-            Some(only) if allowed[only as usize] || self.is_end(only) => {
-                allowed.fill(false);
-                allowed[only as usize] = true;
-                Ok(None)
-            }
-            _ if allowed[wanted as usize] => Ok(None),
-            _ => self.overrule(wanted, allowed),
-        }
-    }
-
     /// Takes the next token, and says whether the answer is complete with it.
     pub(crate) fn advance(&mut self, token: u32) -> Result<bool, GrammarError> {
         if self.is_end(token) {
             return Ok(true);
         }
         self.thoughts = self.thoughts.take().and_then(|it| it.after(&self.compiled.model, token));
-        let reply = self.step(|id| Request::Consume(id, vec![token]))?;
-        self.tokens.push(token);
-        Ok(matches!(reply, Reply::Consumed { is_complete: true }))
+        let is_complete = match self.pardon.take().filter(|(wanted, _)| *wanted == token) {
+            None => self.consume(&[token])?,
+            Some((_, Pardon::Respelt { first, text })) => {
+                match text.strip_suffix(&self.bytes_of(&[token])[..]) {
+                    // A token that stays as it is may begin another number, and so be taken back.
+                    Some(before) if !self.bytes_of(&[token]).first().is_some_and(is_in_number) => {
+                        self.replace(first, before).and_then(|_| self.consume(&[token]))?
+                    }
+                    _ => self.replace(first, &text)?,
+                }
+            }
+            Some((_, Pardon::OnTrial)) => {
+                self.on_trial.push(token);
+                return Ok(false);
+            }
+        };
+        self.redraw = self.redraw.take().filter(|redraw| !self.has_ended_redraw(redraw));
+        if self.unsettled() > MOST_UNSETTLED {
+            self.settled = self.tokens.len();
+        }
+        Ok(is_complete)
+    }
+
+    /// How many of the answer's latest tokens it may yet take back.
+    pub(crate) fn unsettled(&self) -> usize {
+        let number = self.open_number().filter(|_| self.redraw.is_none());
+        number.map_or(0, |it| self.tokens.len() + self.on_trial.len() - it.first.max(self.settled))
     }
 
     pub(crate) fn stuck(&self, problem: impl ToString) -> GrammarError {
@@ -297,11 +326,52 @@ impl Grammar {
     }
 
     /// Any tokens that spell `text`.
-    fn spell(&self, text: &str) -> Result<Vec<u32>, GrammarError> {
+    fn spell(&self, text: &[u8]) -> Result<Vec<u32>, GrammarError> {
         match self.step(|_| Request::Spell(text.into()))? {
             Reply::Tokens(tokens) => Ok(tokens),
             _ => Err(self.stuck("it has no tokens")),
         }
+    }
+
+    /// What could follow `text`. `None` if that may not come next.
+    fn probe(&self, text: &[u8]) -> Result<Option<Next>, GrammarError> {
+        match self.step(|id| Request::Probe(id, text.into()))? {
+            Reply::Probed(next) => Ok(next),
+            _ => Err(self.stuck("it has no verdict")),
+        }
+    }
+
+    /// What the matcher takes `tokens` for.
+    fn bytes_of(&self, tokens: &[u32]) -> Vec<u8> {
+        let model = &self.compiled.model;
+        let bytes = |&token: &u32| match token.checked_sub(model.info().vocabulary) {
+            _ if self.is_end(token) => Vec::new(),
+            None => word(model, token),
+            Some(_) => FLAG.to_string().into(),
+        };
+        tokens.iter().flat_map(bytes).collect()
+    }
+
+    /// Does some `work` with the matcher as it was before the token at the index `first`.
+    fn from<T>(
+        &mut self,
+        first: usize,
+        work: impl FnOnce(&mut Self) -> Result<T, GrammarError>,
+    ) -> Result<T, GrammarError> {
+        let later = self.tokens[first..].to_vec();
+        self.rewind(first)?;
+        let outcome = work(self)?;
+        self.rewind(first)?;
+        self.consume(&later).map(|_| outcome)
+    }
+
+    /// Has the matcher take `text` for all of the answer from the index `first` on, and says whether that completes it.
+    fn replace(&mut self, first: usize, text: &[u8]) -> Result<bool, GrammarError> {
+        self.rewind(first)?;
+        let is_complete = self.consume(&self.spell(text)?)?;
+        self.on_trial.clear();
+        (self.begun, self.settled) = (self.begun.min(first), self.tokens.len());
+        Ok(is_complete)
     }
 
     /// Takes back all but the first `kept` tokens.
@@ -313,12 +383,14 @@ impl Grammar {
         Ok(())
     }
 
-    fn consume(&mut self, tokens: &[u32]) -> Result<(), GrammarError> {
+    /// Says whether the answer is complete with `tokens`.
+    fn consume(&mut self, tokens: &[u32]) -> Result<bool, GrammarError> {
+        let mut reply = Reply::Done;
         for piece in tokens.chunks(TOKENS_PER_PIECE) {
-            self.step(|id| Request::Consume(id, piece.into()))?;
+            reply = self.step(|id| Request::Consume(id, piece.into()))?;
             self.tokens.extend(piece);
         }
-        Ok(())
+        Ok(matches!(reply, Reply::Consumed { is_complete: true }))
     }
 
     fn step(&self, request: impl Fn(u64) -> Request) -> Result<Reply, GrammarError> {
@@ -331,9 +403,16 @@ impl Grammar {
 /// For another answer to the same request. Its matcher is made at its first step.
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
-        let matcher = self.compiled.tenant.new_handle();
-        let (tokens, thoughts) = (self.tokens.clone(), self.thoughts.clone());
-        Grammar { compiled: self.compiled.clone(), matcher, tokens, begun: self.begun, thoughts }
+        Grammar {
+            compiled: self.compiled.clone(),
+            matcher: self.compiled.tenant.new_handle(),
+            tokens: self.tokens.clone(),
+            on_trial: self.on_trial.clone(),
+            redraw: self.redraw.clone(),
+            pardon: self.pardon.clone(),
+            thoughts: self.thoughts.clone(),
+            ..*self
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! point, or else the greater digits. A regular expression can tell both, if the point of a mantissa lies within a few places.
 //! Each is written out, since the lexer runs out of fuel on an intersection of bounds.
 //!
-//! After a flag, which no model can write, come only the ways with no exponent. [`overrule`](super::overrule) has a use for that.
+//! Flags, which no model can write, lead into one [`Way`] alone.
 
 use super::terminal::{Terminal, either, numerals};
 use crate::Decimal;
@@ -26,6 +26,27 @@ const MOST_MANTISSA_DIGITS: i128 = 17;
 const MOST_FRACTION_DIGITS: i128 = 40;
 /// The points at which a 64-bit float is neither zero nor infinite. A caller would read any other number as out of bounds.
 const FLOAT_POINTS: RangeInclusive<i128> = -322..=308;
+
+/// Some of the rules for a number, and no others that could match its letters. So many flags lead there.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    /// Our own with no exponent. One flag may stand in a string.
+    Plain = 2,
+    /// All of our own.
+    Any = 3,
+    /// The library's, for multiples.
+    Library = 4,
+}
+
+impl Way {
+    pub fn flags(self) -> Vec<u8> {
+        vec![FLAG as u8; self as usize]
+    }
+
+    pub fn lead(self) -> Terminal {
+        Terminal::exactly(&FLAG.to_string().repeat(self as usize))
+    }
+}
 
 /// The numbers that follow a schema.
 #[derive(Default)]
@@ -61,9 +82,10 @@ impl Numbers {
                 }
             }
         };
-        let flagged = written(Form::Plain).map(|plain| Terminal::exactly(&FLAG.to_string()).then(plain));
-        let terminal =
-            written(Form::Any).map(|any| Terminal::AnyOf([any].into_iter().chain(flagged).collect()));
+        let plain = written(Form::Plain).map(|plain| Way::Plain.lead().then(plain));
+        let lead = Terminal::AnyOf(vec![Terminal::regex(""), Way::Any.lead()]);
+        let terminal = written(Form::Any)
+            .map(|any| Terminal::AnyOf([lead.then(any)].into_iter().chain(plain).collect()));
         Numbers { terminal, multiples }
     }
 }
@@ -148,7 +170,8 @@ fn within(bounds: &Bounds, form: Form) -> Terminal {
         ways.extend((!sizes.is_empty()).then(|| Terminal::Regex(format!("{sign}{}", either(sizes)))));
     }
     // A sign that could lead only to zero would turn a forbidden -5 into that.
-    let has_sign = !is_whole(bounds) || lower.as_ref().is_none_or(|lower| lower.limit.sign < 0);
+    let has_sign =
+        !is_whole(bounds) && form == Form::Any || lower.as_ref().is_none_or(|lower| lower.limit.sign < 0);
     ways.extend(bounds.allow(&Decimal::default()).then(|| zero(if has_sign { "-?" } else { "" }, form)));
     Terminal::AnyOf(ways)
 }

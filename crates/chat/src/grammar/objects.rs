@@ -6,7 +6,7 @@
 use super::any_order::Members;
 use super::lark::{library_json, literal};
 use super::nested;
-use super::numbers::Numbers;
+use super::numbers::{Numbers, Way};
 use super::strings::Spelling;
 use super::terminal::Terminal;
 use crate::chat::{Nesting, PYTHON_WORDS};
@@ -283,7 +283,8 @@ impl<'a> Writer<'a> {
             forms.terminals.push(self.terminal(&terminal)?);
         }
         if let Some((schema, ending)) = multiples {
-            forms.rules.push(format!("{} {ending}", self.rule("", library_json(schema))?));
+            let lead = self.terminal(&Way::Library.lead())?;
+            forms.rules.push(format!("{lead}? {} {ending}", self.rule("", library_json(schema))?));
         }
         self.numbers.insert(key, forms.clone());
         Ok(forms)

@@ -6,7 +6,7 @@
 //! A sandbox makes one call at a time, so in the shared ones each call must be short. A request that needs more moves
 //! to one that only costly requests use.
 
-use super::matchers::{Matchers, Reply, Request};
+use super::matchers::{Matchers, Reply, Request, word};
 use crate::Model;
 use crate::sandbox::{Cost, Failure, Sandbox, lock};
 use std::collections::BTreeSet;
@@ -244,11 +244,7 @@ impl Process {
     fn prepare(&mut self, Member { model, is_ready, unused, .. }: &Member) -> Result<(), Failure> {
         if self.empty_bytes.is_none() {
             let ends = BTreeSet::from_iter(&model.info().end_tokens);
-            let word = |token| match String::from_utf8(model.token_spelling(token)) {
-                _ if ends.contains(&token) => Vec::new(),
-                Ok(text) => model.markers().flagged(&text).into_bytes(),
-                Err(error) => error.into_bytes(),
-            };
+            let word = |token| if ends.contains(&token) { Vec::new() } else { word(model, token) };
             let words = (0..model.info().vocabulary).map(word).collect();
             let _ = self.sandbox.call(Request::Vocabulary(words), MOST_TO_INDEX)?;
             (self.empty_bytes, self.generation) = (Some(self.sandbox.last_cost().bytes), unique_number());

@@ -52,7 +52,7 @@ impl Grammar {
         if !thoughts.reader.clone().read_whole(model, &[wanted]).calls.is_empty() {
             return Ok(Some(wanted));
         }
-        let closing = self.spell(&model.markers().flagged(thoughts.closing))?;
+        let closing = self.spell(model.markers().flagged(thoughts.closing).as_bytes())?;
         let first = closing.first().copied();
         self.thoughts.iter_mut().for_each(|thoughts| thoughts.due = closing.clone());
         Ok(first)

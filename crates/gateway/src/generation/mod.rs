@@ -8,11 +8,14 @@ mod stems;
 mod stop;
 mod writer;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use relay_chat::{Pick, Sampler};
+use relay_chat::{Draw, Pick, Sampler};
 use relay_model::{Digest, Logprobs};
 use relay_protocol::{Floats, Request};
+use tokio::time::{Instant, sleep};
 
 pub use self::checked::checked;
 pub use self::order::Order;
@@ -25,6 +28,9 @@ pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
 use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
+
+/// How soon a choice that has gone back asks a busy swarm again.
+const PAUSE_IF_BUSY: Duration = Duration::from_millis(250);
 
 /// Starts one of the order's choices. Its last piece has an end.
 pub fn start(caller: Caller, order: Arc<Order>, stems: &Stems, choice: usize) -> Task<Piece> {
@@ -53,6 +59,13 @@ struct Generation {
     sampler: Option<Sampler>,
     /// The sampler's latest pick, until the session delivers that token.
     pick: Option<Pick>,
+    /// The picks that have been delivered and not yet written. The sampler may take back the last `unsettled` of them.
+    held: VecDeque<Pick>,
+    unsettled: usize,
+    /// When it last did, until the session that goes on from there has answered.
+    went_back: Option<Instant>,
+    /// The digest of a session that is done, while picks are still held.
+    done: Option<Digest>,
     writer: Writer,
 }
 
@@ -92,6 +105,10 @@ impl Generation {
             choice,
             sampler,
             pick: None,
+            held: VecDeque::new(),
+            unsettled: 0,
+            went_back: None,
+            done: None,
             writer,
         }
     }
@@ -115,16 +132,23 @@ impl Generation {
             let from = self.scoring.as_ref().map_or(tokens.len() - 1, |it| it.scores.logprobs.len());
             Request { tap_from: Some(from as u32), ..Request::tap(tokens, self.caller.model().info().blocks) }
         } else {
+            let text = self.sampler.as_ref().map_or(tokens, |sampler| sampler.text().into());
+            let left = order.max_tokens - (text.len() - prompt.len()) as u32;
             Request {
                 ignore_eos: order.ignore_eos,
                 caller_chooses: self.sampler.is_some(),
                 is_cut_to_fit: order.is_cut_to_fit,
-                ..Request::new(tokens, order.max_tokens, order.sampling_of(self.choice))
+                ..Request::new(text, left, order.sampling_of(self.choice))
             }
         };
         let request =
             Request { interventions: order.interventions.clone(), shares_prefix: self.has_stem, ..request };
-        self.caller.open(self.choice, request, order.grammar.clone(), order.verify)
+        self.caller.open(
+            self.choice,
+            request,
+            self.sampler.as_ref().and_then(Sampler::grammar).cloned(),
+            order.verify,
+        )
     }
 
     async fn next(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
@@ -148,30 +172,68 @@ impl Generation {
 
     async fn advance(&mut self) -> Result<Step<Piece>, ApiError> {
         loop {
+            if self.held.len() > self.unsettled
+                && let Some(pick) = self.held.pop_front()
+            {
+                let (token, digest) = (pick.token, pick.digest);
+                return Ok(Step::Output(self.writer.write(token, Some(pick), digest)));
+            }
+            if let Some(digest) = self.done.take() {
+                if let Some(piece) = self.end_session(digest).await? {
+                    return Ok(Step::Output(piece));
+                }
+                self.session = None;
+            }
             let Some(session) = &mut self.session else {
                 self.session = Some(self.open_session().await?);
                 continue;
             };
-            match session.next().await? {
+            let patience = self.caller.app.options.stall_timeout;
+            let event = match session.next().await {
+                // An answer that has begun is not refused for having gone back.
+                Err(error)
+                    if error.code == "busy" && self.went_back.is_some_and(|at| at.elapsed() < patience) =>
+                {
+                    self.session = None;
+                    sleep(PAUSE_IF_BUSY).await;
+                    continue;
+                }
+                event => event?,
+            };
+            match event {
                 Event::Notice(notice) => return Ok(Step::Notice(notice)),
                 Event::Cached(positions) => self.writer.count_cached(positions),
                 Event::Counted => {}
                 Event::Activations(values) => self.score(values).await?,
-                Event::Choose(choice) => {
-                    let token = self.choose(choice.activation().to_vec()).await?;
-                    choice.pick(token).expect("a sampler picks from the vocabulary");
-                }
-                Event::Token(token, digest) => {
-                    return Ok(Step::Output(self.writer.write(token, self.pick.take(), digest)));
-                }
-                Event::Done(digest) => {
-                    if let Some(piece) = self.end_session(digest).await? {
-                        return Ok(Step::Output(piece));
+                Event::Choose(choice) => match self.choose(choice.activation().to_vec()).await? {
+                    Draw::Token(pick) => {
+                        choice.pick(pick.token).expect("a sampler picks from the vocabulary");
+                        (self.pick, self.went_back) = (Some(pick), None);
                     }
-                    self.session = None;
+                    Draw::Back(count) => self.go_back(count),
+                },
+                Event::Token(token, digest) => match self.pick.take() {
+                    None => return Ok(Step::Output(self.writer.write(token, None, digest))),
+                    Some(pick) => {
+                        self.unsettled = pick.unsettled;
+                        self.held.push_back(pick);
+                    }
+                },
+                // A session that goes on from an earlier one knows only its own tokens.
+                Event::Done(digest) => {
+                    (self.done, self.unsettled) =
+                        (Some(self.sampler.as_ref().map_or(digest, Sampler::digest)), 0);
                 }
             }
         }
+    }
+
+    /// Drops the latest `count` tokens. A session cannot, so a new one goes on from those that are left, on the same KV cache.
+    fn go_back(&mut self, count: usize) {
+        self.held.truncate(self.held.len() - count);
+        (self.unsettled, self.went_back) = (0, Some(Instant::now()));
+        self.session.take().into_iter().for_each(|mut session| session.count_as("done"));
+        self.writer.settle_cached();
     }
 
     /// The choice's last piece, unless another session must follow.
@@ -223,8 +285,10 @@ impl Generation {
         let (mut piece, mut digest) = (Piece::default(), Digest::default());
         if self.order.max_tokens == 1 {
             digest.update(&last_activation);
-            let token = self.choose(last_activation).await?;
-            piece = self.writer.write(token, self.pick.take(), digest);
+            let Draw::Token(pick) = self.choose(last_activation).await? else {
+                unreachable!("no token is before it")
+            };
+            piece = self.writer.write(pick.token, Some(pick), digest);
         }
         if piece.end.is_none() {
             piece.append(self.writer.finish(digest));
@@ -232,11 +296,11 @@ impl Generation {
         Ok(piece)
     }
 
-    async fn choose(&mut self, activation: Vec<f32>) -> Result<u32, ApiError> {
+    async fn choose(&mut self, activation: Vec<f32>) -> Result<Draw, ApiError> {
         let mut sampler = self.sampler.take().expect("a session asks only if there is a sampler");
         let (pick, sampler) =
             self.caller.compute(move |model| (sampler.pick(model, &activation), sampler)).await?;
         self.sampler = Some(sampler);
-        Ok(self.pick.insert(pick?).token)
+        Ok(pick?)
     }
 }

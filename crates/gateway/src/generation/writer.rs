@@ -155,7 +155,7 @@ impl Writer {
     pub fn echo(&mut self, id: u32, logprobs: Option<Logprobs>) {
         // The answer may finish a character that the prompt has begun.
         self.utf8.push(&self.model.token_bytes(id));
-        self.reader.skip(&self.model, id);
+        self.reader.push(&self.model, id);
         self.echoed.tokens.push(Token { id, offset: self.echo.place(&self.model, id), logprobs });
     }
 
@@ -164,10 +164,6 @@ impl Writer {
         let is_end_token = self.model.info().end_tokens.contains(&id);
         if pick.as_ref().is_some_and(|pick| pick.is_overruled) {
             self.overruled.push(self.usage.generated);
-        }
-        if let Some(amendment) = pick.as_ref().and_then(|pick| pick.amendment.as_ref()) {
-            self.reader.amend(amendment);
-            self.offset = self.offset + amendment.added.len() - amendment.dropped;
         }
         let (logprobs, is_last) = pick.map_or((None, false), |pick| (pick.logprobs, pick.is_last));
         let (token, was_thinking) = (self.place(id, logprobs), self.reader.is_thinking());

@@ -1,6 +1,6 @@
 use crate::open;
 use crate::tiny::{Gguf, flag, list, number, string, text};
-use relay_chat::{Chat, ChatMessage, ChatModel, Sampler, ThoughtBudget};
+use relay_chat::{Chat, ChatMessage, ChatModel, Draw, Sampler, ThoughtBudget};
 use relay_model::{InputError, Model, ModelSpec, Sampling, export};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -72,7 +72,9 @@ fn thoughts_that_are_cut_short_end_without_a_chat_s_first_token() {
     assert_eq!(prompt[0], 258);
     let budget = ThoughtBudget::new(&model, &format, 0).unwrap();
     let mut sampler = Sampler::new(&prompt, Sampling::new(0, 1.0), None, None).within(budget);
-    let pick = sampler.pick(&model, &vec![1.0; model.info().width]).unwrap();
+    let Ok(Draw::Token(pick)) = sampler.pick(&model, &vec![1.0; model.info().width]) else {
+        panic!("it picks none")
+    };
     assert_eq!(model.token_spelling(pick.token), b"<");
 }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use relay_chat::{
-    AnswerFormat, AnswerReader, Chat, ChatMessage, Grammar, GrammarCompiler, Parts, Pick, PickError,
+    AnswerFormat, AnswerReader, Chat, ChatMessage, Draw, Grammar, GrammarCompiler, Pick, PickError,
 };
 use relay_chat::{Sampler, ThoughtBudget};
-use relay_model::{Generated, Logprobs, Model, NotFinite, Pooler, Pooling};
 use relay_model::{InterventionJson, Interventions, Reference, Sampling};
+use relay_model::{Logprobs, Model, NotFinite, Pooler, Pooling};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::failure::BadInput;
@@ -178,24 +178,37 @@ impl Question {
         let budget =
             line.thinking_budget.map_or(Ok(None), |tokens| ThoughtBudget::new(model, &format, tokens))?;
         let mut sampler = Sampler::new(&prompt, sampling, grammar, line.logprobs.then_some(0)).within(budget);
-        // For each token, whether the model was overruled, and how that changed the text.
-        let mut rulings = Vec::new();
-        let choose = |activation: &[f32]| match sampler.pick(model, activation) {
-            Ok(Pick { token, logprobs: scores, is_last, is_overruled, amendment }) => {
-                rulings.push((is_overruled, amendment));
-                logprobs.extend(scores.map(|scores| Some(scores.logprob)));
-                let is_last = is_last || info.end_tokens.contains(&token) && !line.ignore_eos;
-                if is_last { ControlFlow::Break(Some(token)) } else { ControlFlow::Continue(token) }
+        let mut picks = Vec::<Pick>::new();
+        // Where the sampler goes back, a new run goes on from the tokens that are left.
+        loop {
+            let (text, done, mut has_gone_back) = (sampler.text().to_vec(), picks.len(), false);
+            let choose = |activation: &[f32]| match sampler.pick(model, activation) {
+                Ok(Draw::Token(pick)) => {
+                    let token = pick.token;
+                    let is_last = pick.is_last || info.end_tokens.contains(&token) && !line.ignore_eos;
+                    picks.push(pick);
+                    if is_last { ControlFlow::Break(Some(token)) } else { ControlFlow::Continue(token) }
+                }
+                Ok(Draw::Back(count)) => {
+                    picks.truncate(picks.len() - count);
+                    has_gone_back = true;
+                    ControlFlow::Break(None)
+                }
+                Err(error) => {
+                    failure = Some(error);
+                    ControlFlow::Break(None)
+                }
+            };
+            let claimed = line.claimed.get(done..).unwrap_or_default();
+            reference.steer(&text, claimed, line.max_tokens - done as u32, choose)?;
+            if !has_gone_back {
+                break;
             }
-            Err(error) => {
-                failure = Some(error);
-                ControlFlow::Break(None)
-            }
-        };
-        let Generated { tokens, digest } =
-            reference.steer(&prompt, &line.claimed, line.max_tokens, choose)?;
-        let overruled_tokens = (0..tokens.len()).filter(|&at| rulings[at].0).collect();
-        let answer = Answer { tokens, digest: digest.to_string(), overruled_tokens, ..Answer::default() };
+        }
+        logprobs.extend(picks.iter().flat_map(|pick| &pick.logprobs).map(|scores| Some(scores.logprob)));
+        let (tokens, digest) = (picks.iter().map(|pick| pick.token).collect(), sampler.digest().to_string());
+        let overruled_tokens = (0..picks.len()).filter(|&at| picks[at].is_overruled).collect();
+        let answer = Answer { tokens, digest, overruled_tokens, ..Answer::default() };
         match failure {
             Some(PickError::Grammar(error)) => {
                 return Err(BadInput(format!("`{}`: {error}", error.field)).into());
@@ -226,12 +239,7 @@ impl Question {
         let logits = logits.map(|rows| model.logits(&rows[rows.len() - info.width..]));
         NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
-            let (mut reader, mut parts) = (AnswerReader::new(format), Parts::default());
-            for (&token, (_, amendment)) in answer.tokens.iter().zip(rulings) {
-                amendment.iter().for_each(|it| reader.amend(it));
-                parts.append(reader.push(model, token));
-            }
-            parts.append(reader.finish());
+            let parts = AnswerReader::new(format).read_whole(model, &answer.tokens);
             let calls = parts.whole_calls(|_| String::new()).into_iter();
             let tool_calls = calls.map(|call| Call { name: call.name, arguments: call.arguments }).collect();
             Words { prompt, text: parts.text, reasoning_content: parts.thoughts, tool_calls }

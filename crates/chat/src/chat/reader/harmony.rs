@@ -50,11 +50,6 @@ impl HarmonyReader {
         matches!(self.state, State::Thoughts)
     }
 
-    pub fn is_in_call(&self) -> bool {
-        matches!(&self.state, State::Arguments(_))
-            || matches!(&self.state, State::Call(call) if !call.is_after_call())
-    }
-
     /// Reads up to the end of its state. `None` if that takes more text.
     pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
         let (end, controls, recipient): (_, &[_], &[_]) = match format.thoughts {

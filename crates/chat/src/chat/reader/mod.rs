@@ -17,8 +17,7 @@ mod unbound;
 mod unread;
 
 use super::AnswerFormat;
-use crate::grammar::number_start;
-use crate::{Amendment, Model, Utf8Stream};
+use crate::{Model, Utf8Stream};
 use harmony::HarmonyReader;
 use inline::InlineReader;
 pub(crate) use json::PYTHON_WORDS;
@@ -32,8 +31,6 @@ pub struct AnswerReader {
     format: AnswerFormat,
     utf8: Utf8Stream,
     quotations: Quotations,
-    /// The number with which the answer ends, if a grammar binds it and so may yet amend it.
-    number: String,
     unread: Unread,
     markup: Markup,
     /// The thoughts and the text so far, if the answer may have calls.
@@ -59,7 +56,6 @@ impl AnswerReader {
             format,
             utf8: Utf8Stream::default(),
             quotations: Quotations::default(),
-            number: String::new(),
             unread: Unread::default(),
             markup,
             given: Parts::default(),
@@ -73,36 +69,8 @@ impl AnswerReader {
         let spell = if self.is_markup(model, token) { Model::token_spelling } else { Model::token_bytes };
         let text = self.utf8.push(&spell(model, token));
         let text = self.quotations.part(text, model.markers(), |spelling| self.format.mentions(spelling));
-        let mut text = std::mem::take(&mut self.number) + &text;
-        let number = text.split_off(number_start(text.as_bytes()));
-        let mut parts = self.read(&text);
-        if self.is_bound() {
-            self.number = number;
-        } else {
-            parts.append(self.read(&number));
-        }
+        let parts = self.read(&text);
         self.quotations.join(parts)
-    }
-
-    /// Changes the number with which the answer ends, as a [`Pick`](crate::Pick) may ask before its token.
-    pub fn amend(&mut self, amendment: &Amendment) {
-        self.number.truncate(self.number.len().saturating_sub(amendment.dropped));
-        self.number += &amendment.added;
-    }
-
-    /// Takes a token of the prompt, since the answer may finish a letter that this begins.
-    pub fn skip(&mut self, model: &Model, token: u32) {
-        self.push(model, token);
-        self.number.clear();
-    }
-
-    /// Whether the answer has come to a place that a schema binds.
-    fn is_bound(&self) -> bool {
-        let is_in_call = match &self.markup {
-            Markup::Inline(reader) => matches!(reader, InlineReader::Calls(_)),
-            Markup::Harmony(reader) => reader.is_in_call(),
-        };
-        is_in_call || self.format.is_json && !self.is_thinking()
     }
 
     /// Whether this next `token` is a control token that is neither text nor markup.
@@ -127,7 +95,7 @@ impl AnswerReader {
 
     /// What was still held back when the answer ended.
     pub fn finish(&mut self) -> Parts {
-        let rest = std::mem::take(&mut self.number) + &self.utf8.finish();
+        let rest = self.utf8.finish();
         let (mut parts, rest) = (self.read(&rest), self.unread.take_all());
         match &self.markup {
             Markup::Inline(reader) => {

@@ -154,11 +154,14 @@ impl Family {
     fn read_under(&self, grammar: Option<Grammar>, format: &AnswerFormat, answer: &str) -> Option<Parts> {
         let tokens = self.model.encode_bare(&format!("{answer}<|eos|>"));
         if let Some(mut grammar) = grammar {
-            for &token in &tokens {
+            for (place, &token) in tokens.iter().enumerate() {
                 let mut allowed = grammar.allowed(256).expect(answer);
-                grammar.rule(token, &mut allowed).ok()?.is_none().then_some(())?;
-                allowed[token as usize].then_some(())?;
-                grammar.advance(token).unwrap();
+                (grammar.rule(token, &mut allowed).ok()? == 0 && allowed[token as usize]).then_some(())?;
+                if grammar.advance(token).unwrap() {
+                    // Only the end token is left.
+                    (place + 2 >= tokens.len()).then_some(())?;
+                    break;
+                }
             }
         }
         Some(AnswerReader::new(format.clone()).read_whole(&self.model, &tokens))
