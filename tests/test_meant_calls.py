@@ -18,7 +18,7 @@ DEMANDS = [
 
 @pytest.fixture(scope="module")
 def model(tmp_path_factory):
-    model = Scripted(tmp_path_factory.mktemp("scripted") / "model")
+    model = Scripted(tmp_path_factory.mktemp("scripted") / "model", words=['"}', '"}\n', '"}}\n', '",\n\n\n', " or"])
     with Swarm(model.folder) as swarm:
         swarm.serve("0..1")
         model.gateway = swarm.gateway()
@@ -134,3 +134,22 @@ def test_a_stream_gives_no_token_that_is_taken_back(model):
     alone = reference(body.pop("messages"), model=model.folder, **body)
     assert (alone["tokens"], alone["digest"], alone["overruled_tokens"]) == (tokens, parts[-1]["digest"], parts[-1]["overruled_tokens"])
     assert reference(GO, model=model.folder, claimed=tokens, **body) == alone
+
+
+@pytest.mark.parametrize(
+    "schema, script",
+    [
+        (object_of(city={"type": "string"}), ['{"city": "Oslo', ('"}\n', " or")]),
+        ({"type": "integer"}, ["42", ("\n", "0")]),
+        ({"type": "integer", "maximum": 10**7}, ["1500e3", ("\n", "0")]),
+    ],
+)
+def test_blank_space_may_follow_a_json_answer(model, schema, script):
+    choice = model.chat(script, response_format={"type": "json_schema", "schema": schema})
+    assert (choice["message"]["content"], choice["finish_reason"]) == (script[0] + script[1][0], "stop")
+    assert "overruled_tokens" not in choice
+
+
+def test_a_token_with_too_much_blank_space_loses_only_that(model):
+    choice = model.chat(['["Oslo', ('",\n\n\n', " or"), ",1]"], response_format={"type": "json_schema", "schema": {"type": "array"}})
+    assert json.loads(choice["message"]["content"]) == ["Oslo", 1]

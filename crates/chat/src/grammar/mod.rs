@@ -293,6 +293,7 @@ impl Grammar {
                     _ => self.replace(first, &text)?,
                 }
             }
+            Some((_, Pardon::Last)) => return Ok(true),
             Some((_, Pardon::OnTrial)) => {
                 self.on_trial.push(token);
                 return Ok(false);

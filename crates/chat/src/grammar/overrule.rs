@@ -3,6 +3,8 @@
 //! The matcher's rules lack some valid answers, since no mask can tell them from invalid ones in time. A token of such an answer is
 //! *pardoned*. After any other that is forbidden, the model draws again, from those that change its answer least.
 
+use super::matchers::Next;
+use super::redraw::keep_only;
 use super::{Grammar, GrammarError};
 use crate::PickError;
 
@@ -13,6 +15,8 @@ pub enum Pardon {
     OnTrial,
     /// The matcher takes `text` in place of this token, and of those from the index `first` on.
     Respelt { first: usize, text: Vec<u8> },
+    /// It completes the answer, and only has blank space after that.
+    Last,
 }
 
 impl Grammar {
@@ -42,11 +46,35 @@ impl Grammar {
         if self.compiled.banned.contains(&wanted) {
             return Ok(None);
         }
+        if self.on_trial.is_empty() && self.is_whole_but_for_blank(&self.bytes_of(&[wanted]))? {
+            return Ok(Some(Pardon::Last));
+        }
         self.try_spelling(wanted, true)
     }
 
-    /// A number that is valid ends where the model is overruled, so that it gains no exponent. Any other is drawn again.
+    /// Whether `text` completes the answer before its last blank space. Many vocabularies join a line break to the signs before it.
+    ///
+    /// The rules do not have that space, since each answer would then take another token to end.
+    pub(super) fn is_whole_but_for_blank(&self, text: &[u8]) -> Result<bool, GrammarError> {
+        let rest = without_last_blank(text);
+        let is_after_number = rest.last().map_or_else(|| self.open_number().is_some(), u8::is_ascii_digit);
+        let is_whole = |next: Next| next.is_end && (next.letters.is_empty() || is_after_number);
+        Ok(rest.len() < text.len() && self.probe(rest)?.is_some_and(is_whole))
+    }
+
     fn overrule(&mut self, wanted: u32, allowed: &mut Vec<bool>) -> Result<usize, PickError> {
+        let count = self.overrule_number(wanted, allowed)?;
+        let text = self.bytes_of(&[wanted]);
+        let rest = without_last_blank(&text);
+        // The second choice for `",` and three line breaks might go on with the string.
+        if count == 0 && (1..text.len()).contains(&rest.len()) && self.probe(rest)?.is_some() {
+            keep_only(allowed, self.spell(rest)?.into_iter().take(1));
+        }
+        Ok(count)
+    }
+
+    /// A number that is valid ends where the model is overruled, so that it gains no exponent. Any other is drawn again.
+    fn overrule_number(&mut self, wanted: u32, allowed: &mut Vec<bool>) -> Result<usize, PickError> {
         let Some(number) = self.open_number() else { return Ok(0) };
         let (first, head, vocabulary) = (number.first, &number.head, allowed.len() as u32);
         if !self.from(first, |this| this.has_number_after(head))?
@@ -65,4 +93,8 @@ impl Grammar {
             count => Ok(count),
         }
     }
+}
+
+fn without_last_blank(text: &[u8]) -> &[u8] {
+    &text[..text.iter().rposition(|byte| !b" \t\r\n".contains(byte)).map_or(0, |last| last + 1)]
 }

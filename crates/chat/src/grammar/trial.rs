@@ -49,6 +49,9 @@ impl Grammar {
                 taken.extend(usual.as_deref().unwrap_or(number));
             }
             taken.extend(&text[done..]);
+            if is_respelt && this.is_whole_but_for_blank(&taken)? {
+                return Ok(Some(Pardon::Last));
+            }
             let is_taken = is_respelt && this.probe(&taken)?.is_some_and(|next| next.is_end || !is_end);
             Ok(is_taken.then_some(Pardon::Respelt { first, text: taken }))
         })
