@@ -153,3 +153,8 @@ def test_blank_space_may_follow_a_json_answer(model, schema, script):
 def test_a_token_with_too_much_blank_space_loses_only_that(model):
     choice = model.chat(['["Oslo', ('",\n\n\n', " or"), ",1]"], response_format={"type": "json_schema", "schema": {"type": "array"}})
     assert json.loads(choice["message"]["content"]) == ["Oslo", 1]
+
+
+def test_a_model_that_wants_words_after_its_call_is_not_led_into_another(model):
+    choice = model.chat([f"{MEANT}\n", ("D", "<tool_call>"), DRAFT.removeprefix("<tool_call>")], tools=RUN)
+    assert (arguments_of(choice), choice["finish_reason"]) == ([{"command": "ls build"}], "tool_calls")

@@ -13,12 +13,21 @@ impl Grammar {
     /// A copy for the rest of the answer, with an account of its own, so that no draft can use up the answer's time, or make it
     /// fail. It is compiled at its first step.
     pub(crate) fn for_drafts(&self) -> DraftGrammar {
-        let Compiled { model, tenant, lark, field, banned, end_tokens, .. } = &*self.compiled;
+        let Compiled { model, tenant, lark, field, banned, end_tokens, may_call, .. } = &*self.compiled;
         let tenant = tenant.another();
         let original = tenant.new_handle();
         let (model, lark, banned, end_tokens) =
             (model.clone(), lark.clone(), banned.clone(), end_tokens.clone());
-        let compiled = Arc::new(Compiled { model, tenant, lark, original, field, banned, end_tokens });
+        let compiled = Arc::new(Compiled {
+            model,
+            tenant,
+            lark,
+            original,
+            field,
+            banned,
+            end_tokens,
+            may_call: *may_call,
+        });
         DraftGrammar(Grammar::new(compiled, self.tokens.clone()))
     }
 }

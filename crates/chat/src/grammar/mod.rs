@@ -98,6 +98,8 @@ struct Compiled {
     /// Control tokens that are no part of the answer's markup.
     banned: Vec<u32>,
     end_tokens: Vec<u32>,
+    /// Whether the answer may have calls that others can follow.
+    may_call: bool,
 }
 
 /// The making of one request's grammar.
@@ -169,6 +171,7 @@ impl Compilation<'_> {
             field,
             banned,
             end_tokens,
+            may_call: format.calls.is_some(),
         };
         Grammar { thoughts: OpenThoughts::of(format), ..Grammar::new(Arc::new(compiled), Vec::new()) }
             .after(&format.begun_json)

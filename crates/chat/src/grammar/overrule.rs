@@ -66,11 +66,23 @@ impl Grammar {
         let count = self.overrule_number(wanted, allowed)?;
         let text = self.bytes_of(&[wanted]);
         let rest = without_last_blank(&text);
+        // No words may follow a call, and their second choice might be another call.
+        if self.compiled.may_call && self.is_word_after_call(wanted)? {
+            keep_only(allowed, self.compiled.end_tokens.iter().copied());
+        }
         // The second choice for `",` and three line breaks might go on with the string.
         if count == 0 && (1..text.len()).contains(&rest.len()) && self.probe(rest)?.is_some() {
             keep_only(allowed, self.spell(rest)?.into_iter().take(1));
         }
         Ok(count)
+    }
+
+    fn is_word_after_call(&self, token: u32) -> Result<bool, GrammarError> {
+        let text = String::from_utf8(self.compiled.model.token_bytes(token).to_vec()).unwrap_or_default();
+        let is_word =
+            text.trim_start().starts_with(|first: char| !first.is_control() && !"<[{,;".contains(first));
+        // Free text may end too, but it also takes digits.
+        Ok(is_word && self.probe(&[])?.is_some_and(|next| next.is_end && !next.letters.contains(&b'0')))
     }
 
     /// A number that is valid ends where the model is overruled, so that it gains no exponent. Any other is drawn again.
