@@ -18,5 +18,5 @@ the rest. An answer's required keys may come in any order too.
 **Cost.** A model that was not told of an open schema may write four keys of its own first. A schema no longer makes a model give its reasons before its
 conclusion.
 
-**Left.** At most 31 unnamed keys come before the last required one, or 4 if the schema does not speak of such keys. Required keys after about the fiftieth keep
+**Left.** Required keys after about the fiftieth keep
 their order among themselves, in an object that has more.

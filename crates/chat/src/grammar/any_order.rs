@@ -3,6 +3,8 @@
 //! A rule's parameter has a bit for each member that has been written, and a few counters. So no member comes twice, and the list
 //! cannot end before all required ones have come.
 
+use super::early_keys::LEAVE;
+
 /// Members for which no bit is left may be repeated if they are optional, and else keep their order among themselves.
 const PARAMETER_BITS: usize = 64;
 /// No context holds so many members.
@@ -15,7 +17,7 @@ pub struct Members {
     pub optional: Vec<String>,
     /// Kinds of members that the schema does not name.
     pub others: Vec<String>,
-    /// How many of those may come while a required one is missing. A weak model would else never come to that.
+    /// How many of those may come while a required one is missing, and [no leave](super::early_keys) is given.
     pub most_early: u64,
     pub separator: &'static str,
     /// Bounds on the number of all members.
@@ -55,7 +57,7 @@ impl Members {
         let has_room = compare("lt", &extras, most).filter(|_| is_bounded);
 
         let mut ways = Vec::new();
-        let mut add = |member, next, parameter: String, condition| {
+        let mut add = |member: &str, next, parameter: String, condition| {
             ways.push(format!("{member} {name}_{next}::{parameter}{}", only_if(condition)));
         };
         for (bit, member) in required.iter().chain(optional).enumerate() {
@@ -73,6 +75,10 @@ impl Members {
             let is_due = compare("lt", &early, self.most_early).zip(has_required.as_ref());
             let is_due =
                 is_due.map(|(is_one_of_few, has_required)| format!("or({is_one_of_few}, {has_required})"));
+            if let Some(is_due) = &is_due {
+                let is_late = all([Some(format!("not({is_due})")), has_room.clone()]);
+                add(&format!("{LEAVE} {member}"), "extra", "_".into(), is_late);
+            }
             add(member, "extra", count(&early), all([is_due, has_room.clone()]));
         }
 

@@ -28,7 +28,7 @@ impl Grammar {
             end_tokens,
             may_call: *may_call,
         });
-        DraftGrammar(Grammar::new(compiled, self.tokens.clone()))
+        DraftGrammar(Grammar { was_overruled: true, ..Grammar::new(compiled, self.tokens.clone()) })
     }
 }
 

@@ -53,7 +53,7 @@ pub enum Reply {
     Done,
     /// No matcher has that id.
     Unknown,
-    /// A bit for each token, and one more each for the end and for a flag.
+    /// A bit for each token, and one more for the end, and for each that no model has.
     Mask(Vec<u32>),
     Tokens(Vec<u32>),
     /// `None` if the text itself may not come.
@@ -161,8 +161,9 @@ fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
     words.push([&[TokTrie::SPECIAL_TOKEN_MARKER][..], b"end"].concat());
     // No token of the model's is a flag alone, so only we can lead it into one way to write a number.
     words.push(FLAG.to_string().into());
+    words.push(super::early_keys::leave());
     let tokens: TokEnv =
-        Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 2, end), &words)));
+        Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 3, end), &words)));
     let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
     factory.quiet().limits_mut().verbose_errors = false;
     factory.limits_mut().max_items_in_row = MOST_ITEMS_IN_ROW;

@@ -7,6 +7,7 @@ mod any_order;
 mod begun;
 mod custom;
 mod drafts;
+mod early_keys;
 mod lark;
 mod listed;
 mod matchers;
@@ -83,6 +84,7 @@ pub struct Grammar {
     redraw: Option<Redraw>,
     /// For the token that was last wanted.
     pardon: Option<(u32, Pardon)>,
+    was_overruled: bool,
     thoughts: Option<OpenThoughts>,
 }
 
@@ -265,7 +267,18 @@ impl Grammar {
         let (matcher, (on_trial, redraw, pardon, thoughts)) =
             (compiled.tenant.new_handle(), Default::default());
         let (tokens, begun, settled) = (begun.clone(), begun.len(), begun.len());
-        Grammar { compiled, matcher, tokens, begun, settled, on_trial, redraw, pardon, thoughts }
+        Grammar {
+            compiled,
+            matcher,
+            tokens,
+            begun,
+            settled,
+            on_trial,
+            redraw,
+            pardon,
+            was_overruled: false,
+            thoughts,
+        }
     }
 
     /// Whether each token of a vocabulary of this size may come next.
@@ -351,7 +364,9 @@ impl Grammar {
         let bytes = |&token: &u32| match token.checked_sub(model.info().vocabulary) {
             _ if self.is_end(token) => Vec::new(),
             None => word(model, token),
-            Some(_) => FLAG.to_string().into(),
+            // The matcher has its own tokens for the end, a flag and a leave.
+            Some(1) => FLAG.to_string().into(),
+            Some(_) => early_keys::leave(),
         };
         tokens.iter().flat_map(bytes).collect()
     }

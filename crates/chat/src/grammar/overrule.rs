@@ -49,7 +49,7 @@ impl Grammar {
         if self.on_trial.is_empty() && self.is_whole_but_for_blank(&self.bytes_of(&[wanted]))? {
             return Ok(Some(Pardon::Last));
         }
-        self.try_spelling(wanted, true)
+        self.try_spelling(wanted, true)?.map_or_else(|| self.try_early_key(wanted), |pardon| Ok(Some(pardon)))
     }
 
     /// Whether `text` completes the answer before its last blank space. Many vocabularies join a line break to the signs before it.
@@ -63,6 +63,7 @@ impl Grammar {
     }
 
     fn overrule(&mut self, wanted: u32, allowed: &mut Vec<bool>) -> Result<usize, PickError> {
+        self.was_overruled = true;
         let count = self.overrule_number(wanted, allowed)?;
         let text = self.bytes_of(&[wanted]);
         let rest = without_last_blank(&text);

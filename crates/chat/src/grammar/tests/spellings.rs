@@ -184,12 +184,44 @@ fn a_list_in_tags_may_quote_the_closing_tag_under_any_key() {
 }
 
 #[test]
-fn blank_space_and_early_keys_have_an_end() {
+fn blank_space_has_an_end_and_so_have_early_keys_once_the_model_was_overruled() {
     let (qwen, request) = (qwen3(), as_format(&json!({"required": ["a"]})));
     for (filler, most) in [("\n", 2), (" ", 32), ("\"b\":1,", 4)] {
-        let is_allowed =
-            |count| qwen.read(&request, &format!(" {{{}\"a\":1}}", filler.repeat(count))).is_some();
+        let is_allowed = |count| {
+            let (mut grammar, format) =
+                qwen.compile(&request).map(|(it, format)| (it.unwrap(), format)).unwrap();
+            grammar.rule(b'x'.into(), &mut grammar.clone().allowed(256).unwrap()).unwrap();
+            qwen.read_under(Some(grammar), &format, &format!(" {{{}\"a\":1}}", filler.repeat(count)))
+                .is_some()
+        };
         assert!(is_allowed(most) && !is_allowed(most + 1), "{filler:?}");
+    }
+}
+
+#[test]
+fn any_number_of_keys_may_come_before_a_required_one() {
+    let schema = json!({"required": ["key"], "properties": {"key": {"type": "null"}}, "additionalProperties": {"type": "integer"}});
+    let keys = Vec::from_iter((0..40).map(|index| format!("key-{index}")));
+    let value =
+        Value::from_iter(keys.iter().map(|key| (key.as_str(), json!(1))).chain([("key", Value::Null)]));
+    let in_tags = String::from_iter(
+        value
+            .as_object()
+            .unwrap()
+            .iter()
+            .map(|(key, it)| format!("<arg_key>{key}</arg_key>\n<arg_value>{it}</arg_value>\n")),
+    );
+    for (family, call) in [
+        (llama3(), format!(r#"{{"name": "f", "parameters": {value:#}}}"#)),
+        (glm(), format!("<tool_call>f\n{in_tags}</tool_call>")),
+    ] {
+        let read = |call: &str| {
+            let (grammar, format) = family.compile(&as_tool(true)(&schema)).unwrap();
+            family.read_under(grammar, &format, call).map(parsed)
+        };
+        assert_eq!(read(&call), called("", "", &[("f", value.clone())]));
+        assert_eq!(read(&call.replace("key-39", "key")), None);
+        assert_eq!(read(&call.replace("null", "1")), None);
     }
 }
 
