@@ -12,6 +12,8 @@ const ANY_ESCAPE: &str = concat!(
     r#"(?:\\["\\\x2Fbfnrt]|\\u(?:[0-9a-cefA-CEF][0-9a-fA-F]{3}|[dD][0-7][0-9a-fA-F]{2}"#,
     r"|[dD][89abAB][0-9a-fA-F]{2}\\u[dD][c-fC-F][0-9a-fA-F]{2}))"
 );
+/// Those that Python's `repr` has besides.
+const ANY_OF_PYTHON: &str = r"\\x[0-9a-fA-F]{2}|\\U00(?:0[1-9a-fA-F]|10)[0-9a-fA-F]{4}";
 const SHORT_ESCAPES: [(char, char); 8] = [
     ('"', '"'),
     ('\\', '\\'),
@@ -32,9 +34,10 @@ pub enum Spelling {
     Bare,
     /// In quotes, with escapes.
     Json,
-    /// The same in single quotes.
+    /// The same with Python's escapes too, in double quotes and in single ones.
+    Double,
     Single,
-    /// Either of those two.
+    /// Either of the last two.
     Python,
 }
 
@@ -98,10 +101,12 @@ impl Spelling {
             return Terminal::any_text();
         }
         let times = format!("{{{fewest},{}}}", most.map(|most| most.to_string()).unwrap_or_default());
+        let escape =
+            if self == Spelling::Json { ANY_ESCAPE.into() } else { format!("{ANY_ESCAPE}|{ANY_OF_PYTHON}") };
         self.whole(|it| match (it.quote(), fewest, most) {
             (None, ..) => format!(r"(?:\x7F?[^\x7F]){times}"),
-            (Some(quote), 0, None) => format!(r"(?:[^{quote}\\\x00-\x1F]|\\{quote}|{ANY_ESCAPE})*"),
-            (Some(quote), ..) => format!(r"(?:\x7F?[^{quote}\\\x00-\x1F\x7F]|\\{quote}|{ANY_ESCAPE}){times}"),
+            (Some(quote), 0, None) => format!(r"(?:[^{quote}\\\x00-\x1F]|\\{quote}|{escape})*"),
+            (Some(quote), ..) => format!(r"(?:\x7F?[^{quote}\\\x00-\x1F\x7F]|\\{quote}|{escape}){times}"),
         })
     }
 
@@ -111,7 +116,7 @@ impl Spelling {
     }
 
     fn each(&self) -> &[Spelling] {
-        if *self == Spelling::Python { &[Spelling::Json, Spelling::Single] } else { slice::from_ref(self) }
+        if *self == Spelling::Python { &[Spelling::Double, Spelling::Single] } else { slice::from_ref(self) }
     }
 
     fn quoted(self, letters: String) -> String {
@@ -122,7 +127,7 @@ impl Spelling {
     fn quote(self) -> Option<char> {
         match self {
             Spelling::Bare => None,
-            Spelling::Json | Spelling::Python => Some('"'),
+            Spelling::Json | Spelling::Double | Spelling::Python => Some('"'),
             Spelling::Single => Some('\''),
         }
     }
@@ -193,6 +198,7 @@ impl Spelling {
         if let Some(quote) = self.quote() {
             plain.difference(&letters([('\0', '\x1F'), (quote, quote), ('\\', '\\')]));
             let mut escapes = escapes(class);
+            escapes.extend(python_escapes(class).into_iter().filter(|_| self != Spelling::Json));
             escapes.extend((quote == '\'' && has(quote)).then(|| escaped(quote)));
             ways.extend((!escapes.is_empty()).then(|| format!(r"\\{}", either(escapes))));
         }
@@ -225,6 +231,23 @@ fn escapes(class: &ClassUnicode) -> Vec<String> {
             ways.push(format!(r"{high}\\{}", units(0xDC00 + next % 1024, 0xDC00 + end % 1024)));
             next = end + 1;
         }
+    }
+    ways
+}
+
+/// The same in Python's `repr`, which has no use for them in printable ASCII.
+fn python_escapes(class: &ClassUnicode) -> Vec<String> {
+    let mut ways = Vec::new();
+    for (lead, width, coded) in
+        [("x", 2, ('\0', '\x1F')), ("x", 2, ('\x7F', '\u{FF}')), ("U00", 6, ('\u{10000}', char::MAX))]
+    {
+        let mut coded = letters([coded]);
+        coded.intersect(class);
+        ways.extend(
+            coded
+                .iter()
+                .map(|it| format!("{lead}{}", numerals(it.start().into()..=it.end().into(), width, 16))),
+        );
     }
     ways
 }

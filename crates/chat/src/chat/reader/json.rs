@@ -32,6 +32,12 @@ impl JsonScanner {
         let (mut scanner, mut json) = (JsonScanner::default(), String::new());
         while let Some(letter) = text.chars().next() {
             let (head, JsonScanner { quote, is_escaped, .. }) = (&text[..letter.len_utf8()], scanner.clone());
+            if let Some((length, coded)) = python_escape(text).filter(|_| quote.is_some() && !is_escaped) {
+                let quoted = serde_json::Value::from(coded.to_string()).to_string();
+                json += &quoted[1..quoted.len() - 1];
+                text = &text[length..];
+                continue;
+            }
             let (own, in_json) = match (quote, letter) {
                 _ if is_escaped => (head, head),
                 (None | Some(b'\''), '\'') => (head, "\""),
@@ -60,4 +66,11 @@ impl JsonScanner {
             _ => {}
         }
     }
+}
+
+/// The length and the letter of an escape that JSON lacks, if `text` begins with one.
+fn python_escape(text: &str) -> Option<(usize, char)> {
+    let (_, length) = [(r"\x", 4), (r"\U", 10)].into_iter().find(|(lead, _)| text.starts_with(lead))?;
+    let digits = text.get(2..length).filter(|digits| digits.bytes().all(|it| it.is_ascii_hexdigit()))?;
+    Some((length, char::from_u32(u32::from_str_radix(digits, 16).ok()?)?))
 }

@@ -244,3 +244,32 @@ fn a_keyword_that_cannot_be_enforced_leaves_the_others_in_force() {
         assert!(call("read").is_some() && call("erase").is_none(), "{other}");
     }
 }
+
+#[test]
+fn a_list_as_python_writes_it_has_python_s_escapes() {
+    let argument = "'<parameter=' + k + '>\n' + v | string + '\n</parameter>\n'";
+    let family =
+        in_tags("'<tool_call>\n<function=' + f.name + '>\n'", argument, "'</function>\n</tool_call>'", "");
+    // Python's `repr` of the value.
+    let (value, written) = (
+        json!(["\x1b[0m\u{a0}", "it's\0", "\\x41\u{e0001}"]),
+        r#"['\x1b[0m\xa0', "it's\x00", '\\x41\U000e0001']"#,
+    );
+    let call = format!(
+        "<tool_call>\n<function=f>\n<parameter=a>\n{written}\n</parameter>\n</function>\n</tool_call>"
+    );
+    for (items, is_valid) in [
+        (json!({"type": "string"}), true),
+        (json!({"maxLength": 5}), true),
+        (json!({"enum": value}), true),
+        (json!({"maxLength": 4}), false),
+        (json!({"pattern": "^[^\\x1b]*$"}), false),
+    ] {
+        let request = as_tool(true)(&json!({"properties": {"a": {"type": "array", "items": items}}}));
+        assert_eq!(
+            family.read(&request, &call),
+            called("", "", &[("f", json!({"a": value}))]).filter(|_| is_valid),
+            "{items}"
+        );
+    }
+}
