@@ -125,6 +125,11 @@ impl<'a> Choice<'a> {
         TYPES.into_iter().filter(is_allowed).collect()
     }
 
+    /// Whether its `default` or one of its `examples` has this type.
+    pub fn has_example_of(&self, name: &str) -> bool {
+        self.all("default").chain(self.all("examples").flat_map(list)).any(|value| type_of(value) == name)
+    }
+
     /// A value must be in each of these.
     pub fn lists(&self) -> impl Iterator<Item = &'a [Value]> {
         let enums = self.all("enum").filter_map(Value::as_array).map(Vec::as_slice);

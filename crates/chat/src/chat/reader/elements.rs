@@ -70,8 +70,11 @@ impl Element {
     /// The first way to read it that follows all `schemas`, or else the likeliest of these `types`.
     fn json<'a>(&self, schema: &mut Schema<'a>, schemas: &[&'a Value], types: &[&'static str]) -> String {
         let choices = schema.choices(schemas).unwrap_or_default();
-        let mut ways = Vec::new();
-        for &kind in types {
+        let (mut ways, mut types) = (Vec::new(), types.to_vec());
+        if self.text.is_empty() && self.children.is_empty() {
+            types.sort_by_key(|kind| !choices.iter().any(|choice| choice.has_example_of(kind)));
+        }
+        for &kind in &types {
             ways.extend(choices.iter().filter(|choice| allows(choice, kind)).map(|choice| (kind, choice)));
         }
         let mut first = None;

@@ -201,6 +201,24 @@ fn minimax_s_elements_get_their_types_from_the_schema() {
 }
 
 #[test]
+fn an_empty_element_has_the_type_of_its_default_or_its_examples() {
+    let minimax = minimax();
+    for (schema, value) in [
+        (json!({"default": []}), json!([])),
+        (json!({"type": ["string", "array"], "examples": [["a"]]}), json!([])),
+        (json!({"anyOf": [{"examples": [{"a": 1}]}, {"type": "null"}], "default": null}), json!({})),
+        (json!({"type": "string", "default": []}), json!("")),
+        (json!({}), json!("")),
+    ] {
+        let request = with_tools(json!({"properties": {"a": schema}}));
+        assert_eq!(
+            minimax.read(&request, &in_minimax(&[("f", "~<a>~</a>")])),
+            called("", "", &[("f", json!({"a": value}))])
+        );
+    }
+}
+
+#[test]
 fn whatever_either_writes_under_its_grammar_follows_the_schema() {
     // The test's own parser holds no number of any size.
     let mut schema = nested_schema();
