@@ -15,4 +15,4 @@ malformed one, one in single quotes or one that breaks off after its name, none 
 **Test.** `all_the_calls_that_end_a_turn_are_returned_however_they_are_parted` and `no_call_is_returned_if_another_would_be_left_in_the_words`, in
 `crates/chat/src/grammar/tests/turns.rs`.
 
-**Cost.** A turn that shows an example, or drafts a call in unclosed thoughts, and then ends with another call, calls nothing. A reader keeps a copy of an answer's words.
+**Cost.** A turn that leaves a call in its words, and then ends with another, calls nothing, unless [the first is plainly an example](grammar-an-example-keeps-a-call-back.md). A reader keeps a copy of an answer's words.

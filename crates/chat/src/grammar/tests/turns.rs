@@ -248,3 +248,23 @@ fn no_call_is_returned_if_another_would_be_left_in_the_words() {
     let text = format!("Sure.\n{BARE_CALL}\n{BARE_CALL}");
     assert_eq!(llama.read(&with(with_city(), "parallel_tool_calls", false), &text), said("", &text));
 }
+
+#[test]
+fn a_call_within_a_sentence_or_a_code_block_is_an_example_and_keeps_no_other_back() {
+    for (family, start, call) in [(llama3(), "", BARE_CALL), (qwen3(), "<think>", CALL)] {
+        let example = call.replace("Oslo", "Rome");
+        for words in [
+            format!("A call looks like {example}. For you:"),
+            format!("Not `{example}`, and not {example} either."),
+            format!("As in\n```json\n{example}\n```\nFor you:"),
+        ] {
+            let (thoughts, text) = if start.is_empty() { ("", &words[..]) } else { (&words[..], "") };
+            assert_eq!(
+                family.read(&with_city(), &format!("{start}{words}\n{call}")),
+                called(thoughts, text, &[oslo()])
+            );
+        }
+        let plan = format!("{start}First: {example}\nAnd then:\n{call}");
+        assert_eq!(family.read(&with_city(), &plan).unwrap().2, []);
+    }
+}
