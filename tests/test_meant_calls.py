@@ -158,3 +158,23 @@ def test_a_token_with_too_much_blank_space_loses_only_that(model):
 def test_a_model_that_wants_words_after_its_call_is_not_led_into_another(model):
     choice = model.chat([f"{MEANT}\n", ("D", "<tool_call>"), DRAFT.removeprefix("<tool_call>")], tools=RUN)
     assert (arguments_of(choice), choice["finish_reason"]) == ([{"command": "ls build"}], "tool_calls")
+
+
+UUID4 = "9b2e4c1a-7f3d-4e8b-a5c6-0d1f2a3b4c5d"
+
+
+@pytest.mark.parametrize(
+    "schema, right, wrong",
+    [
+        *(({"type": "string", "format": name}, "a b/c", 1) for name in ["path", "binary", "password"]),
+        ({"type": "string", "format": "uuid4"}, UUID4, UUID4.replace("-4e", "-1e")),
+        ({"type": "string", "nullable": True}, None, 1),
+        ({"type": ["integer"], "nullable": True}, None, "a"),
+    ],
+    ids=str,
+)
+def test_the_words_of_pydantic_and_openapi_are_understood(model, schema, right, wrong):
+    form = {"type": "json_schema", "schema": object_of(it=schema)}
+    choice = model.chat(json.dumps({"it": right}), response_format=form)
+    assert json.loads(choice["message"]["content"]) == {"it": right} and "overruled_tokens" not in choice
+    assert model.chat(json.dumps({"it": wrong}), response_format=form, max_tokens=50)["overruled_tokens"]

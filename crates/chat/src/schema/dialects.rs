@@ -1,7 +1,8 @@
 //! Callers write schemas for JavaScript and for OpenAPI. The grammar and the validator must read them alike.
 
+use super::formats;
 use regex::{Captures, Regex};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use std::sync::LazyLock;
 
 /// A class such as `\w` with the hyphens beside it, or any other escape. A doubled hyphen before a class is Rust's difference.
@@ -16,6 +17,21 @@ pub fn in_common_terms(schema: &Value) -> Value {
     each_part(&mut schema, &|part| {
         if let Some(Value::String(pattern)) = part.get_mut("pattern") {
             *pattern = with_plain_signs(pattern);
+        }
+        // The grammar has its own patterns for formats, and the library refuses those that it does not know.
+        part.retain(|keyword, value| {
+            let is_ours = |format| {
+                formats::IDLE.contains(&format)
+                    || formats::pattern(format).is_some() && format.starts_with("uuid")
+            };
+            keyword != "format" || !value.as_str().is_some_and(is_ours)
+        });
+        if part.get("nullable") == Some(&Value::Bool(true)) {
+            match part.get_mut("type") {
+                Some(Value::Array(names)) if !names.contains(&"null".into()) => names.push("null".into()),
+                Some(name @ Value::String(_)) if name != "null" => *name = json!([name, "null"]),
+                _ => {}
+            }
         }
         if let Some(Value::Object(named)) = part.get_mut("patternProperties") {
             *named = std::mem::take(named)
@@ -42,7 +58,7 @@ pub fn with_plain_signs(pattern: &str) -> String {
 }
 
 /// Changes `schema` and each schema within it, but no value that it only lists.
-pub fn each_part(schema: &mut Value, change: &impl Fn(&mut Map<String, Value>)) {
+fn each_part(schema: &mut Value, change: &impl Fn(&mut Map<String, Value>)) {
     let Value::Object(keywords) = schema else {
         return schema.as_array_mut().into_iter().flatten().for_each(|part| each_part(part, change));
     };

@@ -16,6 +16,9 @@ const LABEL: &str = "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?";
 const OCTET: &str = "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])";
 const HEX: &str = "[0-9a-fA-F]";
 
+/// Those of Pydantic and OpenAPI that any string has.
+pub const IDLE: [&str; 5] = ["path", "file-path", "directory-path", "binary", "password"];
+
 /// `None` for a format that is not enforced.
 pub fn pattern(format: &str) -> Option<String> {
     let whole = match format {
@@ -28,6 +31,9 @@ pub fn pattern(format: &str) -> Option<String> {
         "ipv4" => ipv4(),
         "ipv6" => ipv6(),
         "uuid" => format!("{HEX}{{8}}(-{HEX}{{4}}){{3}}-{HEX}{{12}}"),
+        "uuid1" | "uuid3" | "uuid4" | "uuid5" => {
+            format!("{HEX}{{8}}-{HEX}{{4}}-{}{HEX}{{3}}-[89abAB]{HEX}{{3}}-{HEX}{{12}}", &format[4..])
+        }
         "uri" => uri(),
         _ => return None,
     };

@@ -224,7 +224,8 @@ fn allows(schema: &Value, name: &str) -> bool {
     let is_nothing = schema["not"] == true || schema["not"].as_object().is_some_and(|not| not.is_empty());
     schema != false
         && !is_nothing
-        && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
+        && (name == "null" && schema["nullable"] == true
+            || listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers)))
 }
 
 fn list(json: &Value) -> &[Value] {
