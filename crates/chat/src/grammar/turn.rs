@@ -26,6 +26,16 @@ pub fn rules(
     if format.thoughts == ThoughtFormat::Harmony {
         return Ok(harmony_rules(chat, format, ending, markup) + TEXT);
     }
+    if let Some(name) = ending
+        .tools
+        .iter()
+        .find(|it| format.thoughts == ThoughtFormat::Atem && ["user", "self"].contains(&it.as_str()))
+    {
+        return Err(error(
+            "tools",
+            format_args!("this model has another use for the name `{name}`; rename that tool"),
+        ));
+    }
     if format.thoughts.has_messages() {
         return Ok(message_rules(chat, format, ending, markup) + TEXT);
     }

@@ -322,3 +322,16 @@ fn muse_s_spent_thoughts_are_ended_and_cannot_begin_again() {
     budget.forbid_more(&muse.model, &mut allowed);
     assert_eq!(b"suf".map(|letter| allowed[usize::from(letter)]), [false, true, true]);
 }
+
+#[test]
+fn muse_refuses_a_tool_whose_calls_would_be_taken_for_words() {
+    for name in ["user", "self"] {
+        let request = json!({"tools": [{"name": name}]});
+        assert!(
+            muse()
+                .compile(&request)
+                .is_err_and(|error| error.field == "tools" && error.problem.contains(name))
+        );
+        assert!(gemma().compile(&request).is_ok());
+    }
+}
