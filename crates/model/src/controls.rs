@@ -7,7 +7,7 @@ use tokenizers::{Model, OffsetType, PreTokenizer, Token, Tokenizer};
 
 /// A template is searched for so many added tokens that are not special. Gemma 3 has some thousands.
 const MOST_SEARCHED: usize = 1 << 14;
-/// One byte that JSON's strings allow. In a token, a letter that Unicode never assigns stands in for it, so that no token can forge it.
+/// One byte that JSON's strings allow. In a token, a letter that Unicode never assigns is put after it, so that no token can forge it.
 pub const FLAG: char = '\x7F';
 /// That letter.
 pub const STAND_IN: char = '\u{FDD0}';
@@ -62,7 +62,7 @@ impl Controls {
     /// Puts a flag before each spelling in `text`. A grammar has flags in its markup and in its tokens, and so is not deceived by
     /// tokens that only add up to a spelling.
     pub fn flagged(&self, text: &str) -> String {
-        let text = text.replace(FLAG, &STAND_IN.to_string());
+        let text = text.replace(FLAG, &String::from_iter([FLAG, STAND_IN]));
         insert(&text, &FLAG.to_string(), self.find_in(&text).map(|(at, _)| at))
     }
 }

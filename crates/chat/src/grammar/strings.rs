@@ -193,7 +193,7 @@ impl Spelling {
         let flag = if "<[\u{FF5C}".chars().any(has) { r"\x7F?" } else { "" };
         if has(FLAG) {
             plain.difference(&letters([(FLAG, FLAG)]));
-            plain.union(&letters([(STAND_IN, STAND_IN)]));
+            ways.push(escaped(FLAG) + &escaped(STAND_IN));
         }
         if let Some(quote) = self.quote() {
             plain.difference(&letters([('\0', '\x1F'), (quote, quote), ('\\', '\\')]));

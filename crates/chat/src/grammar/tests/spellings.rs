@@ -273,3 +273,15 @@ fn a_list_as_python_writes_it_has_python_s_escapes() {
         );
     }
 }
+
+#[test]
+fn no_other_letter_passes_for_a_delete() {
+    for schema in [json!({"const": "a\x7F"}), json!({"pattern": "^a[\x7F]$", "maxLength": 2})] {
+        let is_allowed = |text| qwen3().read(&as_format(&schema), text).is_some();
+        assert_eq!(
+            ["\"a\x7F\"", r#""a\u007f""#, "\"a\u{FDD0}\""].map(is_allowed),
+            [true, true, false],
+            "{schema}"
+        );
+    }
+}
