@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import resource
+import select
 import signal
 import subprocess
 import time
@@ -258,6 +259,31 @@ def test_a_modest_answer_outlives_any_number_of_sandboxes_that_end_during_its_st
     assert answer.result()["choices"][0]["token_ids"] == reference([1], 2500, talker.folder, **settings)["tokens"]
 
 
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM])
+def test_a_request_is_not_blamed_for_a_child_that_somebody_killed(talker, ending):
+    expected = shown(talker, messages=HELLO)
+    with ThreadPoolExecutor() as pool:
+        victims = [pid for pid in sandboxes(talker, "template") if not has_ended(pid)]
+        for victim in victims:
+            os.kill(victim, signal.SIGSTOP)
+        until(lambda: all(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T" for pid in victims))
+        answer = pool.submit(shown, talker, messages=HELLO)
+        until(lambda: any(map(has_unread_call, victims)))
+        for victim in victims:
+            os.kill(victim, ending)
+            with suppress(ProcessLookupError):
+                os.kill(victim, signal.SIGCONT)
+        assert answer.result() == expected
+
+
+def has_unread_call(pid):
+    pipe = os.open(f"/proc/{pid}/fd/0", os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        return bool(select.select([pipe], [], [], 0)[0])
+    finally:
+        os.close(pipe)
+
+
 def test_a_prompt_is_the_same_or_refused_when_processes_start_only_now_and_then(talker_folder):
     with Swarm(talker_folder) as swarm, ThreadPoolExecutor() as pool:
         swarm.serve("0..8")
@@ -335,7 +361,9 @@ def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_
         try:
             assert shown(gateway, messages=HELLO * 9000, chat_template_kwargs={"note": NUMBER}) == expected
         finally:
-            os.kill(endless, signal.SIGKILL)
+            # It crashes. One that is killed would be tried again.
+            os.kill(endless, signal.SIGUSR1)
+            os.kill(endless, signal.SIGCONT)
         assert refusal(connection.getresponse()) == (400, "context_length_exceeded", "messages")
 
         # Its first try is ended by hand, as its limit would end it on a slower machine.
@@ -343,7 +371,7 @@ def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_
         settings = {"note": NUMBER, "rounds": 300, "long": "a" * 50_000}
         again = pool.submit(shown, gateway, messages=HELLO * 9000, chat_template_kwargs=settings)
         busy = lambda: [pid for pid in sandboxes(gateway, "template") if cpu_seconds(pid) > before.get(pid, 0) + 0.1]
-        os.kill(until(busy)[0], signal.SIGKILL)
+        os.kill(until(busy)[0], signal.SIGUSR1)
         assert again.result() == expected
 
 

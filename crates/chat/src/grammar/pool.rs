@@ -31,6 +31,8 @@ const MOST_CPU_STORED: Duration = Duration::from_secs(2);
 const CPU_PER_STEP: Duration = Duration::from_millis(50);
 /// How often a sandbox may end during one request's calls. Once proves nothing, since others may have filled it.
 const MOST_ENDINGS: u32 = 3;
+/// How often in a row a sandbox may be killed, or not start, before that counts as an ending. It says nothing of the request.
+const MOST_MISHAPS: u32 = 16;
 /// An ending is not counted if the request had added no more than this to the process, and then goes on in the next.
 const MODEST_BYTES: usize = MOST_BYTES / 4;
 
@@ -182,7 +184,7 @@ impl Tenant {
     /// Tries `work` again in a new process if the old one ends during it.
     fn run(&self, work: impl Fn(&mut Account) -> Outcome) -> Result<Reply, String> {
         let mut standing = lock(&self.account);
-        let mut excusable = 0;
+        let (mut excusable, mut mishaps) = (0, 0);
         loop {
             let account = standing.as_mut().map_err(|problem| problem.clone())?;
             let was_costly = account.is_costly;
@@ -192,6 +194,10 @@ impl Tenant {
                     return reply;
                 }
                 Err(_) if account.is_costly != was_costly => continue,
+                Err(Failure::CannotStart(_)) if mishaps < MOST_MISHAPS => {
+                    mishaps += 1;
+                    continue;
+                }
                 Err(failure) => failure,
             };
             account.endings += 1;

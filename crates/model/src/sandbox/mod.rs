@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ pub const SUBCOMMAND: &str = "sandbox";
 /// The statuses with which a child ends itself. Windows gives 3 to one that aborts.
 const OUT_OF_TIME: i32 = 10;
 const OUT_OF_MEMORY: i32 = 11;
+
+/// A child that somebody else has ended says nothing of its request, so it counts as one that could not start.
+const KILLED: &str = "the last one was killed";
 
 /// What a child has for a [sparing](Sandbox::call_sparingly) call at first. Most need half of it.
 const USUAL_BYTES: usize = 64_000_000;
@@ -103,20 +106,30 @@ impl<S: Service> Sandbox<S> {
         self.last_status = None;
         let mut child = self.child.take().map_or_else(|| Running::start(program, S::NAME), Ok)?;
         let Ok((reply, cost)) = child.exchange(&(most, request)) else {
-            self.last_status = child.end();
-            return Err(Failure::TooCostly(most));
+            let status = child.end();
+            self.last_status = status.and_then(|status| status.code());
+            return Err(if status.is_some_and(was_killed) {
+                Failure::CannotStart(KILLED.into())
+            } else {
+                Failure::TooCostly(most)
+            });
         };
         (self.child, self.last_cost) = (Some(child), cost);
         Ok(reply)
     }
 
     /// The same for a service that keeps nothing between calls, of which many may run at once. The call gets little memory.
-    /// If it needs more, it waits for one of the few places that this program has for that, and starts again.
+    /// If it needs more, it waits for one of the few places that this program has for that, and starts again. So it does once if it is killed.
     pub fn call_sparingly(&mut self, request: S::Request, most: Cost) -> Result<S::Reply, Failure>
     where
         S::Request: Clone,
     {
-        match self.call(request.clone(), Cost { bytes: USUAL_BYTES.min(most.bytes), ..most }) {
+        let mut call = || self.call(request.clone(), Cost { bytes: USUAL_BYTES.min(most.bytes), ..most });
+        let reply = match call() {
+            Err(Failure::CannotStart(reason)) if reason == KILLED => call(),
+            reply => reply,
+        };
+        match reply {
             Err(_) if self.last_status == Some(OUT_OF_MEMORY) => {
                 let _place = Place::wait_for_one();
                 let reply = self.call(request, most);
@@ -165,9 +178,9 @@ impl Running {
     }
 
     /// Gives the child's exit status, which it keeps if it had ended itself.
-    fn end(&mut self) -> Option<i32> {
+    fn end(&mut self) -> Option<ExitStatus> {
         let _ = self.0.kill();
-        self.0.wait().ok()?.code()
+        self.0.wait().ok()
     }
 }
 
@@ -175,6 +188,14 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.end();
     }
+}
+
+/// By SIGKILL or SIGTERM. A child that crashes has another signal.
+fn was_killed(status: ExitStatus) -> bool {
+    #[cfg(unix)]
+    return matches!(std::os::unix::process::ExitStatusExt::signal(&status), Some(9 | 15));
+    #[cfg(not(unix))]
+    return status.code() == Some(1);
 }
 
 fn send(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
