@@ -13,6 +13,7 @@ use crate::output::{Event, Output, count};
 use crate::swarm::{Invited, WAYS_IN};
 use crate::transcript::{Show, Transcript};
 use crate::watch::{self, Watch};
+use crate::{failure, runtime, system};
 
 const HELP: &str = "/clear starts a new conversation, /seed shows the last answer's seed, and /exit or Ctrl-D leaves. Ctrl-C stops an answer.";
 /// For a model whose files recommend nothing.
@@ -59,6 +60,7 @@ async fn converse(
 ) -> anyhow::Result<()> {
     #[cfg(unix)]
     crate::type_ahead::restore_at_signals()?;
+    end_if_shut_out(output);
     let mut keyboard = Keyboard::open(!args.no_history)?;
     let mut conversation = Conversation::new(args.system.as_deref());
     if keyboard.is_terminal {
@@ -103,6 +105,20 @@ async fn converse(
     Ok(())
 }
 
+/// The keyboard blocks the command's thread, so a task must end the chat, before its next question goes to whoever was shut out.
+fn end_if_shut_out(output: Output) {
+    #[cfg(unix)]
+    let restore_terminal = crate::type_ahead::way_back();
+    let shut_out = runtime::until_shut_out();
+    tokio::spawn(async move {
+        let error = shut_out.await;
+        #[cfg(unix)]
+        restore_terminal();
+        output.note("");
+        system::exit(failure::report(&error, output))
+    });
+}
+
 /// Adds `question` and its answer to `conversation`. Of an answer that is interrupted, it adds what was shown.
 async fn answer(
     client: &Client,
@@ -122,10 +138,14 @@ async fn answer(
     output.event(&Event::Seed { seed })?;
 
     let (mut context, mut limit) = (model.info().context, "the model's context");
+    // The swarm's room may be back by the next turn, so only this prompt is cut to it.
+    let mut cut_to_swarm = None;
     loop {
-        let (prompt, format, forgotten) = conversation.fit(model, context, generation.max_tokens)?;
-        if forgotten > 0 {
-            output.note(format_args!("forgot the oldest {} to fit {limit}", count(forgotten, "exchange")));
+        let shown = cut_to_swarm.as_mut().unwrap_or(&mut *conversation);
+        let (prompt, format, exchanges) = shown.fit(model, context, generation.max_tokens)?;
+        if exchanges > 0 {
+            output.event(&Event::LeftOut { exchanges })?;
+            output.note(format_args!("forgot the oldest {} to fit {limit}", count(exchanges, "exchange")));
         }
         let mut request = generation.request(prompt, usual.clone());
         let room = context.saturating_sub(request.prompt.len() as u32);
@@ -142,7 +162,8 @@ async fn answer(
             Err(Some(&GenerateError::TooLarge { most_positions, .. }))
                 if most_positions < context && transcript.generated().tokens.is_empty() =>
             {
-                (context, limit) = (most_positions, "the swarm's KV cache");
+                (context, limit) = (most_positions, "the swarm's KV cache, for this answer");
+                cut_to_swarm.get_or_insert_with(|| conversation.clone());
             }
             _ => {
                 result?;

@@ -6,7 +6,7 @@
 
 use super::call_format::Support;
 use super::message::CallShape;
-use super::prefix::{late_systems, without_late_systems};
+use super::prefix::{disturbs, late_systems, without_late_systems};
 use super::{
     CallFormat, Chat, ChatMessage, ChatTemplate, Nesting, ThoughtFormat, Tool, harmony, plainer,
     template_variables, typescript,
@@ -79,7 +79,9 @@ impl Renderer<'_> {
             is_harmony.then(|| plainer::with_turns_joined(messages, |turn| !turn.tool_calls.is_empty()));
         let (messages, tools) = (joined.as_deref().unwrap_or(messages), &self.chat.tools);
         let support = self.calls.map(|calls| calls.support);
+        let is_disturbed = late_systems(messages).next().is_some() && disturbs(self, messages[0].is_system());
         let first = Layout {
+            system: if is_disturbed { System::NoneLate } else { System::AsGiven },
             describes_tools: matches!(support, Some(Support::None | Support::History(_))),
             spells_out: support == Some(Support::None),
             has_preambles_apart: is_harmony,
@@ -112,7 +114,12 @@ impl Renderer<'_> {
             .unwrap_or(outcome)
     }
 
-    /// The same in the first layout, from this one on, that loses nothing.
+    /// The template's own text for `messages` and `tools`, whatever it loses.
+    pub fn render_as_given(&self, messages: &[ChatMessage], tools: &[Tool]) -> Option<String> {
+        self.render_as(&Layout::default(), messages, tools, true).ok()
+    }
+
+    /// The same as [`render`](Self::render) in the first layout, from this one on, that loses nothing.
     fn search(
         &self,
         mut layout: Layout,
@@ -122,7 +129,7 @@ impl Renderer<'_> {
     ) -> Result<String, InputError> {
         let stem = &self.stem;
         let (marked, marked_tools, parts) = mark(messages, tools, stem);
-        let (mut first_refusal, mut has_lost) = (None, false);
+        let (mut first_refusal, mut has_lost, system) = (None, false, layout.system);
         // Each round takes one step of a few that are never taken back.
         loop {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools, opens_turn) {
@@ -149,7 +156,8 @@ impl Renderer<'_> {
             };
             let refusal = first_refusal.get_or_insert(refusal);
             let may_spell_out = has_lost && self.calls.is_some() && !layout.spells_out;
-            let spelt_out = || Layout { spells_out: true, describes_tools: true, ..Layout::default() };
+            let spelt_out =
+                || Layout { system, spells_out: true, describes_tools: true, ..Layout::default() };
             layout = next.or_else(|| may_spell_out.then(spelt_out)).ok_or_else(|| refusal.clone())?;
         }
     }
@@ -262,7 +270,7 @@ pub(super) fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: 
     format!("{:020}", u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
-/// Copies in which each part ends with its mark, and the parts in the order of their marks' numbers.
+/// Copies in which each part has its mark, and the parts in the order of their marks' numbers.
 fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessage>, Vec<Tool>, Vec<Part>) {
     let (mut messages, mut tools, mut parts) = (messages.to_vec(), tools.to_vec(), Vec::new());
     let mut add = |text: &mut String, part| {
@@ -272,6 +280,11 @@ fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessag
     for (index, message) in messages.iter_mut().enumerate() {
         if !message.content.trim().is_empty() || message.role == "tool" {
             add(&mut message.content, Part::Text(index));
+            // A template may cut a switch such as `/think` off an instruction, and all that follows it.
+            if message.is_system() || message.role == "user" {
+                let own = message.content[message.content.len() - stem.len() - MARK_DIGITS..].to_owned();
+                message.content.insert_str(0, &own);
+            }
         }
         if message.role != "tool" {
             message.name.iter_mut().filter(|name| !name.is_empty()).for_each(|name| add(name, Part::Name));
@@ -434,7 +447,7 @@ mod tests {
     fn prompt(source: &str, messages: Value) -> Result<String, InputError> {
         let chat = json!({"messages": messages, "tools": [{"name": "shell"}]});
         let template = ChatTemplate::new(Some(source), "", "", vec!["<end>".into()]);
-        Ok(serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template)?.0)
+        Ok(serde_json::from_value::<Chat>(chat).unwrap().prompt_text(&template, &Default::default())?.0)
     }
 
     fn said(role: &str, content: &str) -> Value {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_chat::{AnswerFormat, Chat, ChatMessage};
+use relay_chat::{AnswerFormat, Chat};
 use relay_model::{InputError, Interventions, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -70,12 +70,17 @@ impl Prompt {
     ) -> Result<Vec<u32>, ApiError> {
         let mut ids = match self {
             Prompt::Text(text) => {
-                model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?
+                let mut ids =
+                    model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?;
+                if add_start {
+                    model.text().cut(&mut ids, most as usize);
+                }
+                ids
             }
             Prompt::Ids(ids) => ids,
         };
         ids.truncate(most as usize);
-        check_length(model, (&ids, field), (1, field))?;
+        check_room(model, (&ids, field), (0, field))?;
         Ok(ids)
     }
 }
@@ -146,8 +151,13 @@ pub fn lifts_limit(fields: &Fields) -> bool {
 
 /// Checks a prompt, and the number of tokens that may follow it.
 pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
-    model.info().check_prompt(prompt.0, limit.0).map_err(|error| match error {
-        InputError::NoTokensAsked => ApiError::bad_field(limit.1, error),
+    check_room(model, prompt, (limit.0.max(1), limit.1))?;
+    if limit.0 == 0 { Err(ApiError::bad_field(limit.1, InputError::NoTokensAsked)) } else { Ok(()) }
+}
+
+/// The same where no token need follow.
+pub fn check_room(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
+    model.info().check_room(prompt.0, limit.0).map_err(|error| match error {
         InputError::TooLong { prompt: length, context, .. } => {
             let field = if length < context as usize { limit.1 } else { prompt.1 };
             // Agents look for this code, and shorten their conversation when they see it.
@@ -234,11 +244,6 @@ pub fn set_effort(chat: &mut Chat, effort: Option<String>) {
     if let Some(effort) = effort.filter(|effort| !effort.is_empty()) {
         chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
     }
-}
-
-/// What the model is told where a conversation changes its effort. A template would write that at the prompt's start.
-pub fn change_of_effort(effort: &str) -> ChatMessage {
-    ChatMessage::new("system", format!("Reasoning: {effort}"))
 }
 
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.

@@ -65,7 +65,7 @@ async fn nothing_that_all_members_have_lets_anybody_in() {
         SwarmKey::of(eve),
         SwarmKey::from_bytes(eve.shared_key()),
         altered(&|pass| pass.certificate.name = name("evy")),
-        altered(&|pass| pass.certificate.invited_ms = u64::MAX),
+        altered(&|pass| pass.certificate.follows_ms = u64::MAX),
         altered(&|pass| pass.certificate = bob.pass.certificate.clone()),
         altered(&|pass| *pass = other_founder.pass.clone()),
         altered(&|pass| {
@@ -109,9 +109,24 @@ fn only_the_founder_removes_and_no_older_word_takes_that_back() {
     let (first, again) = (ada.removals().remove(0), invite(ada, "Bob"));
     [bob, again].into_iter().for_each(|pass| pass.learn(first.clone()).unwrap());
     assert!(bob.check_own_pass().is_err() && again.check_own_pass().is_ok());
-    ada.remove(name("bob"), again.pass.invited_ms()).unwrap();
+    ada.remove(name("bob"), again.pass.follows_ms()).unwrap();
     [ada.removals().remove(0), first].into_iter().for_each(|removal| again.learn(removal).unwrap());
     assert!(again.check_own_pass().is_err());
+}
+
+#[test]
+fn a_removal_voids_an_invitation_that_the_founder_has_no_note_of_however_slow_her_clock_is() {
+    let ada = founder();
+    let first = invite(ada, "eve");
+    first.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
+    assert!(first.check_own_pass().is_err());
+
+    // Her clock was a year ahead at one removal, and is right at the next.
+    ada.learn(Removal::issue(&ada.keys, name("eve"), unix_ms() + 365 * 86_400_000)).unwrap();
+    let second = invite(ada, "eve");
+    ada.remove(name("eve"), 0).unwrap();
+    second.learn(ada.removals().remove(0)).unwrap();
+    assert!(second.check_own_pass().is_err());
 }
 
 #[tokio::test]
@@ -180,6 +195,71 @@ async fn a_peer_that_wakes_computes_nothing_until_two_members_have_answered() {
 }
 
 #[tokio::test]
+async fn a_peer_that_waits_for_word_of_removals_is_no_holder_meanwhile() {
+    let ada = founder();
+    let [bob, carol, dave] = ["bob", "carol", "dave"].map(|who| invite(ada, who));
+    let hers = peer(ada, 0, &[]).await;
+    let mut his = peer(bob, 2, &[&hers]).await;
+    while !matches!(his.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
+    drop(hers);
+    let next = async |peer: &mut Peer| timeout(Duration::from_secs(60), peer.next_event()).await.unwrap();
+
+    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    assert!(matches!(next(&mut his).await.unwrap(), PeerEvent::Loading(_)));
+    assert!(is_let_in(SwarmKey::of(carol), &his).await);
+    assert!(his.monitor().report().await.unwrap().advert.state.is_loading());
+    assert!(is_let_in(SwarmKey::of(dave), &his).await);
+    assert!(matches!(next(&mut his).await.unwrap(), PeerEvent::Serving(_)));
+}
+
+#[tokio::test]
+async fn a_peer_that_wakes_asks_the_members_that_it_cannot_dial_over_their_connections() {
+    use crate::wire::{Frame, Hello, Inbox, Outbox, PROTOCOL};
+
+    let ada = founder();
+    let bob = invite(ada, "bob");
+    let his = peer(bob, 0, &[]).await;
+    let mut links = Vec::new();
+    for member in ["carol", "dave"].map(|who| invite(ada, who)) {
+        let key = Some(SwarmKey::of(member));
+        let mut call = crate::call::Call::make(&his.address().0, PROTOCOL, key, None).await.unwrap();
+        let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
+        let model = Some(options(member, &[]).model.info().clone());
+        outbox.greet(&Hello { model, listens: None, caller_port: None, reads_coded: false }).unwrap();
+        // It keeps the connection from being closed as unused.
+        outbox.push(&Frame::Filler, None).unwrap();
+        poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
+        poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap();
+        links.push((member, call, outbox, inbox));
+    }
+    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    assert!(!bob.may_serve());
+    links[0].0.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
+
+    let woken = bob.lock().freshness.absences;
+    for (member, call, outbox, inbox) in &mut links {
+        let question = loop {
+            let Frame::Compare(said) =
+                poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap()
+            else {
+                continue;
+            };
+            if matches!(*said, Comparison::Question { absences, .. } if absences == woken) {
+                break *said;
+            }
+        };
+        let (removals, answer) = member.on_comparison(his.address().0.id, question).unwrap();
+        for frame in
+            removals.into_iter().map(|it| Frame::Removal(it.into())).chain([Frame::Compare(answer.into())])
+        {
+            outbox.push(&frame, None).unwrap();
+        }
+        poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await.unwrap();
+    }
+    until(bob, |state| state.freshness.is_current() && state.removals.len() == 1).await;
+}
+
+#[tokio::test]
 async fn a_peer_that_has_heard_from_nobody_asks_before_it_serves_but_needs_no_answer() {
     let ada = founder();
     let [bob, carol, dave, eve] = ["bob", "carol", "dave", "eve"].map(|who| invite(ada, who));
@@ -218,4 +298,29 @@ async fn a_leaked_invitation_does_not_vouch_for_the_one_that_has_replaced_it() {
     assert!(is_let_in(SwarmKey::of(bob), &thief_s).await);
     let _his = peer(bob, 0, &[&thief_s]).await;
     assert!(!bob.may_serve());
+}
+
+#[tokio::test]
+async fn two_quick_members_do_not_spare_a_client_the_wait_for_the_founder() {
+    let ada = founder();
+    let [bob, eve, mal] = ["bob", "eve", "mal"].map(|who| invite(ada, who));
+    let (hers, his) = (peer(eve, 0, &[]).await, peer(mal, 0, &[]).await);
+    let slow = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let founder_s = JoinTarget::from(slow.local_addr().unwrap());
+    bob.catch_up(&[founder_s, hers.address().into(), his.address().into()], &[]).await;
+    assert!(!bob.lock().freshness.has_yet_to_ask());
+}
+
+#[tokio::test]
+async fn a_member_who_turns_out_to_be_removed_is_no_witness() {
+    let ada = founder();
+    let [bob, carol, dave, eve] = ["bob", "carol", "dave", "eve"].map(|who| invite(ada, who));
+    let his = peer(bob, 0, &[]).await;
+    assert!(is_let_in(SwarmKey::of(eve), &his).await);
+    ada.remove(name("eve"), 0).unwrap();
+    carol.learn(ada.removals().remove(0)).unwrap();
+    assert!(is_let_in(SwarmKey::of(carol), &his).await);
+    assert!(!bob.may_serve());
+    assert!(is_let_in(SwarmKey::of(dave), &his).await);
+    assert!(bob.may_serve());
 }

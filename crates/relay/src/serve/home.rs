@@ -3,12 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use relay_model::Model;
+use relay_net::SwarmKey;
 
 use super::data::Data;
 use super::seat;
+use crate::comeback::comeback;
 use crate::output::Output;
 use crate::swarm::keys::{self, Source};
-use crate::swarm::{Label, Memory, Swarm, default_model, founder};
+use crate::swarm::{Label, Memory, PIN_FILE, Swarm, default_model, founder};
 
 pub struct Home {
     /// `--data`, or what takes its place: a founder's folder, or a member's [`seat`].
@@ -31,13 +33,16 @@ impl Home {
         output: Output,
     ) -> anyhow::Result<Home> {
         swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
-        let mut home = match dir {
+        let founds = invites && !swarm.is_named();
+        let last =
+            comeback().folder.clone().map(PathBuf::from).filter(|it| founds && it.join(PIN_FILE).exists());
+        let mut home = match dir.or(last.as_deref()) {
             Some(dir) => {
                 let home = Home::in_folder(dir, swarm)?;
-                Home { model: swarm.open_named_model(&home.memory, output)?, ..home }
+                Home { model: swarm.open_peer_s_model(&home.memory, output)?, ..home }
             }
             // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
-            None if invites && !swarm.is_named() => {
+            None if founds => {
                 let model = swarm.open_named_model(&founder::memory_by_source(swarm), output)?;
                 let model = model.map_or_else(|| default_model(&Memory::default()), Ok)?;
                 let home = Home::in_folder(&founder::folder(swarm, model.info())?, swarm)?;
@@ -45,7 +50,7 @@ impl Home {
             }
             None => {
                 let (model, mut memory) =
-                    (swarm.open_named_model(&Memory::default(), output)?, swarm.cached_memory());
+                    (swarm.open_peer_s_model(&Memory::default(), output)?, swarm.cached_memory());
                 Home { model, ..Home::new(seat::take(swarm, &mut memory), memory) }
             }
         };
@@ -59,6 +64,9 @@ impl Home {
             kept_key.zip(swarm.key).is_some_and(|(kept, given)| kept.to_bytes() == given.to_bytes());
         // A node that the user has named vouches for the model.
         if swarm.is_named() {
+            if let (Some(dir), Some(label), Some(key), true) = (dir, &label, kept_key, invites) {
+                home.rejoin_as_founder(dir, label, key, swarm)?;
+            }
             return Ok(home);
         }
         if let Some(model) = &home.model {
@@ -87,6 +95,22 @@ impl Home {
             keys::succeed(last, file, data.dir());
         }
         Ok(home)
+    }
+
+    /// A backup may know none of her swarm's peers. So the founder of one with members can name a peer by its bare address.
+    fn rejoin_as_founder(
+        &self,
+        dir: &Path,
+        model: &Label,
+        key: SwarmKey,
+        swarm: &mut Swarm,
+    ) -> anyhow::Result<()> {
+        let is_hers = swarm.key.is_none() && key.members().is_some() && self.memory.had_key(key);
+        if let Some(file) = founder::kept_key_file(dir, model).filter(|_| is_hers) {
+            keys::admit(key, Source::Founder(&file), Some(dir))?;
+            (swarm.key, swarm.key_file, swarm.is_own_key) = (Some(key), Some(file), true);
+        }
+        Ok(())
     }
 
     fn in_folder(dir: &Path, swarm: &Swarm) -> anyhow::Result<Home> {

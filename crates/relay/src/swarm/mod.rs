@@ -21,7 +21,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use relay_model::{Model, ModelInfo, ModelSpec, Outline};
+use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm,
 };
@@ -32,6 +32,7 @@ pub use self::invitation::Invitation;
 use self::member_list::MemberFiles;
 pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
 pub use self::pin::{Label, key_hash};
+use crate::comeback::comeback;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
@@ -53,7 +54,9 @@ const WAIT_FOR_SPARE: Duration = Duration::from_secs(1);
 /// Which swarm to be part of.
 pub struct Swarm {
     join: Vec<JoinTarget>,
+    /// `--model`, unless it has ceased to give the model during a pause.
     model: Option<ModelSpec>,
+    has_named_model: bool,
     /// The model that the user's invitation is to.
     invited_to: Option<u64>,
     pub key: Option<SwarmKey>,
@@ -88,7 +91,7 @@ impl Swarm {
     }
 
     pub fn has_named_model(&self) -> bool {
-        self.model.is_some()
+        self.has_named_model
     }
 
     /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
@@ -105,6 +108,37 @@ impl Swarm {
             Some(Err(error)) => memory.open_despite(error, spec, &self.weights_dir()),
         };
         spec.map(open).transpose()
+    }
+
+    /// The same for a peer. After a pause it does without a `--model` that no longer gives its model, if `memory` or the swarm can.
+    pub fn open_peer_s_model(&mut self, memory: &Memory, output: Output) -> anyhow::Result<Option<Model>> {
+        let (opened, last) = (self.open_named_model(memory, output), comeback().model);
+        let Some(last) = last.filter(|_| self.is_named() || memory.label().is_some()) else { return opened };
+        let problem = match opened {
+            Ok(Some(model)) if model.info().id != last => "--model has changed during the pause".into(),
+            Err(error) => format!("{error:#}"),
+            opened => return opened,
+        };
+        output.warn(format_args!("{problem}; meanwhile its weights must come from --data or other peers"));
+        self.model = None;
+        Ok(None)
+    }
+
+    /// Notes the `model` that a peer is to run. After a pause, only a node that the user has named may have chosen another.
+    pub fn keep_model(&self, model: &Model) -> Result<(), BadInput> {
+        let mut comeback = comeback();
+        let may_follow = self.is_named() && !self.has_named_model;
+        if comeback.model.is_some_and(|last| last != model.info().id) && !may_follow {
+            return Err(BadInput(format!(
+                "`{}` is not the model that this peer served before its pause; restore that, or stop the peer and start it anew",
+                model.info().name
+            )));
+        }
+        comeback.model = Some(model.info().id);
+        if let Some(commit) = model.checkpoint().and_then(Checkpoint::commit) {
+            comeback.commit = Some(commit.into());
+        }
+        Ok(())
     }
 
     /// Whether `--model` names the place on the web that `memory`'s model came from.
@@ -198,7 +232,7 @@ impl Swarm {
             None => memory.open_model(&weights)?.filter(|model| self.check_invitation(model.info()).is_ok()),
         };
         match model {
-            Some(model) => self.timed(self.rejoin(model, &named, memory, fallback, output)).await,
+            Some(model) => self.timed(self.rejoin(model, &named, memory, fallback, output)).await?,
             None if named.is_empty() => Some((self.options(default_model(memory)?, Vec::new()), false)),
             None => None,
         }
@@ -226,10 +260,10 @@ impl Swarm {
         memory: &Memory,
         fallback: Fallback,
         output: Output,
-    ) -> Option<(NodeOptions, bool)> {
+    ) -> Result<Option<(NodeOptions, bool)>, NetError> {
         // One who was shut out of a private swarm may since have opened a public one.
         if self.key.is_none() && memory.is_private() && !named.is_empty() {
-            return None;
+            return Ok(None);
         }
         let (info, mut peers) = (model.info(), memory.peers_running(model.info()));
         if fallback == Fallback::AnyPeer {
@@ -237,9 +271,19 @@ impl Swarm {
         }
         let spares = Vec::from_iter(peers.iter().take(MOST_CALLED).filter_map(JoinAddress::on_spare_port));
         let mut candidates: Vec<_> = peers.iter().chain(&spares).map(JoinTarget::from).collect();
-        let mut is_waiting = false;
+        let (mut is_waiting, mut has_warned) = (false, false);
         let (first, is_alone) = loop {
-            let answering = answering(&candidates, self.key, info).await;
+            let answering = match answering(&candidates, self.key, info).await {
+                Ok(answering) => answering,
+                // A founder is the first to upgrade, and a stranger must not end a peer that could wait for its swarm.
+                Err(error) if named.is_empty() || self.key.is_none() && memory.binds_to(info) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        output.warn(format_args!("a peer that it remembers is left out: {error}"));
+                    }
+                    Vec::new()
+                }
+                Err(error) => return Err(error),
+            };
             if let Some(found) = answering.first() {
                 output.note(format_args!("rejoining through a peer that it remembers, {found}"));
                 break (answering, false);
@@ -248,7 +292,7 @@ impl Swarm {
                 break (Vec::new(), false);
             }
             if !memory.binds_to(info) {
-                return None;
+                return Ok(None);
             }
             if !std::mem::replace(&mut is_waiting, true) {
                 let name = &info.name;
@@ -270,10 +314,10 @@ impl Swarm {
         };
         let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
         let options = self.options(model, joined(first, known));
-        Some((
+        Ok(Some((
             NodeOptions { remembered, has_founded: named.is_empty(), targets: named.to_vec(), ..options },
             is_alone,
-        ))
+        )))
     }
 
     fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
@@ -341,10 +385,7 @@ impl Swarm {
             None => open_built_in(&theirs.name)?,
         };
         let ours = model.info();
-        ensure!(
-            ours.id == theirs.id,
-            NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name.clone() }
-        );
+        ensure!(ours.id == theirs.id, NetError::mismatch(ours, theirs));
         Ok(model)
     }
 }
@@ -400,13 +441,24 @@ fn open_built_in(name: &str) -> anyhow::Result<Model> {
 }
 
 /// The first few of `candidates` to answer with `model`. With only the quickest, one stranger could hide the swarm.
-async fn answering(candidates: &[JoinTarget], key: Option<SwarmKey>, model: &ModelInfo) -> Vec<JoinAddress> {
+/// It is an error if the only ones that answer are of another release.
+async fn answering(
+    candidates: &[JoinTarget],
+    key: Option<SwarmKey>,
+    model: &ModelInfo,
+) -> Result<Vec<JoinAddress>, NetError> {
     let calls = candidates.chunks(1).map(|candidate| find_swarm(candidate, key, Some(model)));
-    let mut answers =
-        FuturesUnordered::from_iter(calls).filter_map(|answer| ready(answer.ok().map(|it| it.0)));
-    let Some(first) = answers.next().await else { return Vec::new() };
+    let (mut answers, mut refusal) = (FuturesUnordered::from_iter(calls), None);
+    let first = loop {
+        match answers.next().await {
+            Some(Ok((first, _))) => break first,
+            Some(Err(error)) => refusal = refusal.or(error.is_other_release().then_some(error)),
+            None => return refusal.map_or(Ok(Vec::new()), Err),
+        }
+    };
+    let answers = answers.filter_map(|answer| ready(answer.ok().map(|it| it.0)));
     let others = answers.take(MOST_REJOINED - 1).take_until(tokio::time::sleep(WAIT_FOR_OTHERS));
-    joined(vec![first], others.collect().await)
+    Ok(joined(vec![first], others.collect().await))
 }
 
 /// A second way into the swarm. The node that has just answered may go before a client has heard of any other.
