@@ -109,7 +109,7 @@ class Scripted:
         """The body of a request to its gateway, in which it wants `script`, unless that is refused anyway."""
         body = {"input" if path == "responses" else "messages": GO, "temperature": 0} | body
         answer = json.load(self.gateway.post(path, **body | {"max_tokens": 1, "stream": False}))
-        if "error" in answer:
+        if answer.get("error"):
             return body
         length = answer["usage"].get("prompt_tokens") or answer["usage"]["input_tokens"]
         return {"max_tokens": 400, "interventions": self.wants(length, script, afterwards)} | body

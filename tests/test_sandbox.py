@@ -184,16 +184,16 @@ def test_many_short_texts_are_counted_in_few_calls_of_the_tokenizer(talker):
     assert waits() - before < 10_000
 
 
-def lax_call(pattern):
-    """A format with such a pattern is refused at once, since the validator cannot take it."""
-    parameters = {"properties": {"x": {"type": "string", "pattern": pattern}}, "required": ["x"]}
-    return {"tools": [{"name": "f", "parameters": parameters}], "tool_choice": "required", "max_tokens": 400}
+def only_for_the_grammar(pattern):
+    """The validator would refuse such a pattern at once. In this draft it reads nothing beside a `$ref`."""
+    string = {"$schema": "http://json-schema.org/draft-07/schema#", "$ref": "#/definitions/it", "definitions": {"it": {"type": "string"}}}
+    return form(string | {"pattern": pattern})
 
 
 @pytest.mark.parametrize("parts", [10000, 14000])
 def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody, parts):
     pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, parts)) + "$"
-    response = moody.post(prompt="a", **lax_call(pattern), n=2, seed=1)
+    response = moody.post(prompt="a", response_format=only_for_the_grammar(pattern), max_tokens=8, n=2, seed=1)
     assert response.status == 400 and "cannot go on" in response.read().decode()
     assert moody.post(prompt="a", response_format=form({"type": "integer"}), max_tokens=2).status == 200
     assert peak_megabytes(moody) < 300
@@ -209,7 +209,7 @@ def test_answers_go_on_exactly_while_a_neighbours_grammar_takes_seconds(talker_f
         gateway = swarm.gateway()
         # Each has a process to itself, so the newcomer must share one.
         streams = [gateway.post(prompt=[1], max_tokens=500, stream=True, **own) for own in settings]
-        hostile = pool.submit(gateway.post, prompt="a", **lax_call(pattern), seed=1)
+        hostile = pool.submit(gateway.post, prompt="a", response_format=only_for_the_grammar(pattern), max_tokens=8, seed=1)
         [slow] = until(lambda: [pid for pid in sandboxes(gateway, "grammars") if cpu_seconds(pid) > 1])
         os.kill(slow, signal.SIGSTOP)
         try:
