@@ -26,6 +26,16 @@ pub fn rules(
     if format.thoughts == ThoughtFormat::Harmony {
         return Ok(harmony_rules(chat, format, ending, markup) + TEXT);
     }
+    if let Some(name) = ending
+        .tools
+        .iter()
+        .find(|it| format.thoughts == ThoughtFormat::Atem && ["user", "self"].contains(&it.as_str()))
+    {
+        return Err(error(
+            "tools",
+            format_args!("this model has another use for the name `{name}`; rename that tool"),
+        ));
+    }
     if format.thoughts.has_messages() {
         return Ok(message_rules(chat, format, ending, markup) + TEXT);
     }
@@ -47,12 +57,8 @@ pub fn rules(
                 ),
                 None => start,
             };
-            // Models sometimes leave out the closing tag.
-            let unclosed = match format.openings_in_thoughts() {
-                _ if format.has_free_text => " | TEXT".into(),
-                openings if openings.is_empty() => String::new(),
-                openings => format!(" | unclosed calls\nunclosed[lazy]: TEXT {}", markup.any_of(&openings)),
-            };
+            // Models sometimes leave out the closing tag. Where something must follow, `unclosed` decides what comes of that.
+            let unclosed = if format.has_free_text { " | TEXT" } else { "" };
             format!(
                 "{start}thinking: thoughts body{unclosed}\nthoughts[lazy]: TEXT {}\n",
                 markup.literal(tags.close())

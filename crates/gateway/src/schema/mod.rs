@@ -4,6 +4,7 @@
 //! its own, where it holds up no other. And its grammars have had holes, so each finished answer is also put through a
 //! validator. A schema can make that costly too, so it runs in such a sandbox as well.
 
+mod input_grammar;
 mod job;
 mod numbers;
 mod validate;
@@ -18,6 +19,7 @@ use relay_model::sandbox::{self, Cost, Failure, Sandbox, Service};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
+pub use self::input_grammar::InputGrammar;
 pub use self::job::Job;
 use self::job::{Jobs, Outcome};
 use crate::error::ApiError;
@@ -37,8 +39,8 @@ pub struct Schemas {
     /// What the caller has written of that answer.
     pub begun_json: String,
     pub strict_tools: Vec<Tool>,
-    /// The Lark grammars of custom tools, by their names.
-    pub larks: BTreeMap<String, String>,
+    /// The grammars of custom tools, by their names.
+    pub inputs: BTreeMap<String, InputGrammar>,
     /// An estimate of the memory that each copy of their grammar takes.
     pub grammar_bytes: usize,
 }
@@ -55,7 +57,7 @@ impl Default for SchemaChecker {
 }
 
 impl SchemaChecker {
-    /// Refuses a chat whose grammar is too costly to compile. It blocks while it finds out.
+    /// Refuses a chat whose grammar is too costly to compile, or whose answers could not be validated. It blocks while it finds out.
     pub fn admit(&self, chat: &Chat, format: &AnswerFormat) -> Result<Schemas, ApiError> {
         let answer = match &chat.response_format {
             ResponseFormat::Text => None,
@@ -69,17 +71,32 @@ impl SchemaChecker {
         if sandbox::is_in_use() && (answer.is_some() || !tools.is_empty()) {
             let field = if answer.is_some() { "response_format" } else { "tools" };
             let (must_call, format) = (chat.must_call(), Box::new(format.clone()));
-            let Outcome { grown_bytes, .. } =
+            let Outcome { grown_bytes, breach } =
                 self.run(Job::Compile { answer: answer.clone(), tools, must_call, format }, field)?;
+            if let Some(flaw) = breach {
+                return Err(ApiError::bad_field(
+                    field,
+                    format_args!("the schema cannot be enforced: {flaw}"),
+                ));
+            }
             grammar_bytes = grown_bytes.saturating_sub(ANY_COMPILATION_BYTES) / GROWTH_PER_KEPT_BYTE;
         }
         Ok(Schemas {
             answer,
             begun_json: format.begun_json.clone(),
             grammar_bytes,
-            larks: BTreeMap::new(),
+            inputs: BTreeMap::new(),
             strict_tools: callable.filter(|tool| tool.strict).cloned().collect(),
         })
+    }
+
+    /// Refuses the grammars of custom tools, unless an input can be checked against each. It blocks while it finds out.
+    pub fn admit_inputs(&self, grammars: &BTreeMap<String, InputGrammar>) -> Result<(), ApiError> {
+        if grammars.is_empty() {
+            return Ok(());
+        }
+        let flaw = self.run(Job::Read(grammars.clone()), "tools")?.breach;
+        flaw.map_or(Ok(()), |flaw| Err(ApiError::bad_field("tools", flaw)))
     }
 
     pub fn run(&self, job: Job, field: &'static str) -> Result<Outcome, ApiError> {
