@@ -24,8 +24,23 @@ With 10 ms each way, an answer of 1 or of 200 tokens ends exactly 20 ms later th
 At first a suspect was not waited for, and a leaving peer went as soon as its replica had closed. An independent test got wrong answers to end normally by both ways.
 Now only a silence of 8 s ends the wait. Failing there would let a crash after the last token cost a right answer, and a liar could as well pass.
 
+## What it gains, and what it costs
+
+An independent campaign of 36 random swarms as processes, skewed to sole holders, with faults in their weights that come in spells. The seeds were the same, and the last test did not yet wait for leavers and suspects.
+
+| | before | after |
+| --- | --- | --- |
+| answers that ended normally | 836 | 879 |
+| of those, wrong | 171 | 13 |
+| right tokens, and then an error | 33 | 45 |
+
+Nine of the 13 were traced, and in each the fault had ended before the answer did. In 45 ordinary random swarms it was 1 wrong answer before and none after, beside 7 and 5 that had asked not to be verified.
+
+With a step of 100 ms, an embedding on an idle sole holder takes 0.21 s for 0.11. Beside a running answer it took 1.10 s for 0.25 while the rest was nine runs long, which is why it is now three. 150 callers of 10 tokens got 19% fewer answers from two sole holders. With second holders nothing changes.
+
 ## What is left
 
 - A fault that comes and goes between two tests, or that was there at the client's first test and stays.
 - A fault in an expert that the test's two positions do not pass.
+- An answer that is ended at a stop string after its session has failed for another reason takes no last test. And its last piece waits for the test with no notice.
 - Ordinary sessions, which take no test. A peer that checked its loaded weights against their hashes in the background would cover the last two. That is not built.

@@ -74,6 +74,19 @@ def test_a_request_fails_if_its_finished_choices_rest_on_a_peer_that_is_then_con
             list(chunks)
 
 
+def test_such_a_request_waits_for_no_holder(swarm, serve_faulty):
+    slow = "--step-ms 10 --position-ms 10"
+    faulty, gateway = serve_faulty(slow), swarm.gateway()
+    with gateway.openai.completions.create(model=MODEL, prompt=[[1], [2] * 1000], max_tokens=1, stream=True) as stream:
+        chunks = iter(stream)
+        assert any(chunk.choices[0].finish_reason for chunk in chunks)
+        sound = swarm.serve("0..8", slow)
+        convict(gateway, faulty)
+        sound.child.kill()
+        with pytest.raises(openai.APIError, match="not to be trusted"):
+            list(chunks)
+
+
 def test_a_stop_string_does_not_end_an_answer_normally_whose_peer_was_convicted_while_its_reader_lagged(swarm, serve_faulty):
     faulty, gateway = serve_faulty(), swarm.gateway("--draft none")
     asked = {"prompt": "a", "max_tokens": 350, "seed": 1, "temperature": 1, "logit_bias": dict.fromkeys(range(97, 123), 100)}

@@ -293,6 +293,9 @@ impl Session {
                 *spans = self.unverified.spans();
             }
             SessionEvent::Done(_) => self.join_results()?,
+            SessionEvent::Liar(_) | SessionEvent::Stalled(_) | SessionEvent::Failed(_) => {
+                self.check_results()?
+            }
             _ => {}
         }
         translate(event, self.client.verifies())
@@ -316,11 +319,15 @@ impl Session {
         self.join_results()
     }
 
-    /// Adds its results to those that its request has had, unless these are no longer to be trusted.
+    /// Fails if the results that its request has had are no longer to be trusted. Nothing is then worth waiting for.
+    fn check_results(&self) -> Result<(), ApiError> {
+        Ok(self.app.liars.check(&self.reliance_of_request.lock().expect("nothing panics with the lock"))?)
+    }
+
+    /// Adds its own to those, if they stand.
     fn join_results(&self) -> Result<(), ApiError> {
-        let mut earlier = self.reliance_of_request.lock().expect("nothing panics with the lock");
-        self.app.liars.check(&earlier)?;
-        earlier.extend(&self.tracker.reliance);
+        self.check_results()?;
+        self.reliance_of_request.lock().expect("nothing panics with the lock").extend(&self.tracker.reliance);
         Ok(())
     }
 
