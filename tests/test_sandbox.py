@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import resource
+import select
 import signal
 import subprocess
 import time
@@ -183,10 +184,16 @@ def test_many_short_texts_are_counted_in_few_calls_of_the_tokenizer(talker):
     assert waits() - before < 10_000
 
 
+def only_for_the_grammar(pattern):
+    """The validator would refuse such a pattern at once. In this draft it reads nothing beside a `$ref`."""
+    string = {"$schema": "http://json-schema.org/draft-07/schema#", "$ref": "#/definitions/it", "definitions": {"it": {"type": "string"}}}
+    return form(string | {"pattern": pattern})
+
+
 @pytest.mark.parametrize("parts", [10000, 14000])
 def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody, parts):
     pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, parts)) + "$"
-    response = moody.post(prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, n=2, seed=1)
+    response = moody.post(prompt="a", response_format=only_for_the_grammar(pattern), max_tokens=8, n=2, seed=1)
     assert response.status == 400 and "cannot go on" in response.read().decode()
     assert moody.post(prompt="a", response_format=form({"type": "integer"}), max_tokens=2).status == 200
     assert peak_megabytes(moody) < 300
@@ -202,7 +209,7 @@ def test_answers_go_on_exactly_while_a_neighbours_grammar_takes_seconds(talker_f
         gateway = swarm.gateway()
         # Each has a process to itself, so the newcomer must share one.
         streams = [gateway.post(prompt=[1], max_tokens=500, stream=True, **own) for own in settings]
-        hostile = pool.submit(gateway.post, prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, seed=1)
+        hostile = pool.submit(gateway.post, prompt="a", response_format=only_for_the_grammar(pattern), max_tokens=8, seed=1)
         [slow] = until(lambda: [pid for pid in sandboxes(gateway, "grammars") if cpu_seconds(pid) > 1])
         os.kill(slow, signal.SIGSTOP)
         try:
@@ -250,6 +257,31 @@ def test_a_modest_answer_outlives_any_number_of_sandboxes_that_end_during_its_st
                 os.kill(victim, signal.SIGKILL)
     assert "error" not in answer.result()
     assert answer.result()["choices"][0]["token_ids"] == reference([1], 2500, talker.folder, **settings)["tokens"]
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM])
+def test_a_request_is_not_blamed_for_a_child_that_somebody_killed(talker, ending):
+    expected = shown(talker, messages=HELLO)
+    with ThreadPoolExecutor() as pool:
+        victims = [pid for pid in sandboxes(talker, "template") if not has_ended(pid)]
+        for victim in victims:
+            os.kill(victim, signal.SIGSTOP)
+        until(lambda: all(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T" for pid in victims))
+        answer = pool.submit(shown, talker, messages=HELLO)
+        until(lambda: any(map(has_unread_call, victims)))
+        for victim in victims:
+            os.kill(victim, ending)
+            with suppress(ProcessLookupError):
+                os.kill(victim, signal.SIGCONT)
+        assert answer.result() == expected
+
+
+def has_unread_call(pid):
+    pipe = os.open(f"/proc/{pid}/fd/0", os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        return bool(select.select([pipe], [], [], 0)[0])
+    finally:
+        os.close(pipe)
 
 
 def test_a_prompt_is_the_same_or_refused_when_processes_start_only_now_and_then(talker_folder):
@@ -329,7 +361,9 @@ def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_
         try:
             assert shown(gateway, messages=HELLO * 9000, chat_template_kwargs={"note": NUMBER}) == expected
         finally:
-            os.kill(endless, signal.SIGKILL)
+            # It crashes. One that is killed would be tried again.
+            os.kill(endless, signal.SIGUSR1)
+            os.kill(endless, signal.SIGCONT)
         assert refusal(connection.getresponse()) == (400, "context_length_exceeded", "messages")
 
         # Its first try is ended by hand, as its limit would end it on a slower machine.
@@ -337,7 +371,7 @@ def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_
         settings = {"note": NUMBER, "rounds": 300, "long": "a" * 50_000}
         again = pool.submit(shown, gateway, messages=HELLO * 9000, chat_template_kwargs=settings)
         busy = lambda: [pid for pid in sandboxes(gateway, "template") if cpu_seconds(pid) > before.get(pid, 0) + 0.1]
-        os.kill(until(busy)[0], signal.SIGKILL)
+        os.kill(until(busy)[0], signal.SIGUSR1)
         assert again.result() == expected
 
 
