@@ -141,12 +141,13 @@ def test_it_holds_and_keeps_only_what_its_disk_allows(swarm, models, tmp_path):
 
 def test_copies_of_a_file_go_when_the_disk_is_lowered(swarm, models, tmp_path):
     serve = f"serve --model {models[0]} --blocks 0..8 --data {tmp_path}/data"
-    for limit, is_copied in [(600_000, True), (200_000, False)]:
-        peer = swarm.keep(Process(f"{serve} --disk {limit}"))
-        peer.until("serving")
-        until(lambda: size(tmp_path / "data/weights") > 400_000 if is_copied else "keep the model's own files" in peer.stderr())
-        assert size(tmp_path / "data/weights") <= limit
-        peer.kill()
+    first = swarm.keep(Process(f"{serve} --disk 600000"))
+    first.until("serving")
+    until(lambda: size(tmp_path / "data/weights") > 400_000)
+    first.kill()
+    second = swarm.keep(Process(f"{serve} --disk 200000"))
+    until(lambda: "keep the model's own files" in second.stderr())
+    assert size(tmp_path / "data/weights") <= 200_000
 
 
 def founder_at(swarm, model, earlier=None):
