@@ -139,6 +139,17 @@ def test_it_holds_and_keeps_only_what_its_disk_allows(swarm, models, tmp_path):
     assert refused.value.returncode == 2 and b"--disk" in refused.value.stderr
 
 
+def test_copies_of_a_file_go_when_the_disk_is_lowered(swarm, models, tmp_path):
+    serve = f"serve --model {models[0]} --blocks 0..8 --data {tmp_path}/data"
+    first = swarm.keep(Process(f"{serve} --disk 600000"))
+    first.until("serving")
+    until(lambda: size(tmp_path / "data/weights") > 400_000)
+    first.kill()
+    second = swarm.keep(Process(f"{serve} --disk 200000"))
+    until(lambda: "keep the model's own files" in second.stderr())
+    assert size(tmp_path / "data/weights") <= 200_000
+
+
 def founder_at(swarm, model, earlier=None):
     """A founder at an address of its own, or in place of an earlier node."""
     if earlier:
