@@ -84,6 +84,8 @@ def test_a_witness_is_shown_at_work_and_its_replacement_as_that(page):
         gateway = swarm.gateway("--verify --draft none")
         with page.expect_response("**/swarm*") as picture:
             page.goto(gateway.url)
+        for name in peers:
+            expect(page.locator("#peers")).to_contain_text(name)
         page.get_by_label("Tokens").fill("4000")
         button(page, "Run").click()
         expect(page.locator("#progress")).to_contain_text("each")
