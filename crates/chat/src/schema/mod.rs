@@ -3,9 +3,12 @@
 //! A keyword that is unknown or malformed asks for nothing.
 
 mod bounds;
+mod dialects;
 mod follows;
+pub mod formats;
 
 pub use bounds::{Bound, Bounds};
+pub use dialects::{in_common_terms, with_plain_signs};
 use indexmap::{IndexMap, IndexSet};
 use percent_encoding::percent_decode_str;
 use regex::{Regex, RegexBuilder};
@@ -122,6 +125,11 @@ impl<'a> Choice<'a> {
         TYPES.into_iter().filter(is_allowed).collect()
     }
 
+    /// Whether its `default` or one of its `examples` has this type.
+    pub fn has_example_of(&self, name: &str) -> bool {
+        self.all("default").chain(self.all("examples").flat_map(list)).any(|value| type_of(value) == name)
+    }
+
     /// A value must be in each of these.
     pub fn lists(&self) -> impl Iterator<Item = &'a [Value]> {
         let enums = self.all("enum").filter_map(Value::as_array).map(Vec::as_slice);
@@ -185,7 +193,7 @@ impl<'a> Choice<'a> {
 /// A schema's pattern in the syntax of the `regex` crate, where `\d` and `\w` would reach beyond ASCII. There `&&`, `--` and `~~` also
 /// combine classes, which they may here only if a class follows.
 pub fn in_rust(pattern: &str) -> String {
-    let (mut plain, mut previous) = (String::new(), None);
+    let (pattern, mut plain, mut previous) = (with_plain_signs(pattern), String::new(), None);
     for (at, letter) in pattern.char_indices() {
         let is_before_class = || ["[", r"\p", r"\P"].iter().any(|it| pattern[at + 1..].starts_with(it));
         let is_doubled = previous == Some(letter) && "&-~".contains(letter) && !is_before_class();
@@ -216,7 +224,8 @@ fn allows(schema: &Value, name: &str) -> bool {
     let is_nothing = schema["not"] == true || schema["not"].as_object().is_some_and(|not| not.is_empty());
     schema != false
         && !is_nothing
-        && listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers))
+        && (name == "null" && schema["nullable"] == true
+            || listed.as_array().map_or_else(|| covers(listed), |names| names.iter().any(covers)))
 }
 
 fn list(json: &Value) -> &[Value] {

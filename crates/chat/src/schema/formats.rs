@@ -1,5 +1,10 @@
 //! The patterns that stand for a string's `format`.
 
+use crate::sandbox::lock;
+use regex::Regex;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
 const DAY_OF_ANY_YEAR: &str =
     "(0[1-9]|1[0-2])-(0[1-9]|1[0-9]|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31";
 /// Two digits, not both zeros.
@@ -10,6 +15,9 @@ const TIME: &str =
 const LABEL: &str = "[a-zA-Z0-9]([a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?";
 const OCTET: &str = "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])";
 const HEX: &str = "[0-9a-fA-F]";
+
+/// Those of Pydantic and OpenAPI that any string has.
+pub const IDLE: [&str; 5] = ["path", "file-path", "directory-path", "binary", "password"];
 
 /// `None` for a format that is not enforced.
 pub fn pattern(format: &str) -> Option<String> {
@@ -23,10 +31,21 @@ pub fn pattern(format: &str) -> Option<String> {
         "ipv4" => ipv4(),
         "ipv6" => ipv6(),
         "uuid" => format!("{HEX}{{8}}(-{HEX}{{4}}){{3}}-{HEX}{{12}}"),
+        "uuid1" | "uuid3" | "uuid4" | "uuid5" => {
+            format!("{HEX}{{8}}-{HEX}{{4}}-{}{HEX}{{3}}-[89abAB]{HEX}{{3}}-{HEX}{{12}}", &format[4..])
+        }
         "uri" => uri(),
         _ => return None,
     };
     Some(format!("^({whole})$"))
+}
+
+/// Whether `text` has this `format`, or that is not enforced.
+pub fn allows(format: &str, text: &str) -> bool {
+    /// It has at most one for each format that is enforced.
+    static COMPILED: Mutex<BTreeMap<String, Regex>> = Mutex::new(BTreeMap::new());
+    let compile = |pattern: &String| Regex::new(pattern).expect("it is well formed");
+    pattern(format).is_none_or(|it| lock(&COMPILED).entry(it).or_insert_with_key(compile).is_match(text))
 }
 
 /// From the year 1 on.
