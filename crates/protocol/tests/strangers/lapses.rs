@@ -138,6 +138,7 @@ fn an_answer_that_its_user_ends_early_is_tested_too() {
 #[test]
 fn a_faulty_sole_holder_that_is_away_for_a_moment_after_the_last_token_is_waited_for() {
     let (mut swarm, mut last_token) = (swarm_of(&[ALL], false), Time::ZERO);
+    ask(&mut swarm, of_length(20), &[]).is_right_but_for(&[ALL]);
     is_distrusted(&ask_while(&mut swarm, of_length(20), &[], |swarm, results, it| {
         last_token = if results < 20 { swarm.now } else { last_token };
         swarm.peers[0].is_damaged = results >= 20;
