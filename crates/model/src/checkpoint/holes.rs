@@ -2,8 +2,8 @@
 //! is zeros. A founder's hashes would bless them.
 //!
 //! Whole files have zeros too: rows that pad a vocabulary, dead neurons and experts, and matrices that were added untrained. But those
-//! keep to a tensor's rows, and a hole does not. So a run of zeros is a hole if it is long and breaks into ordinary weights in the middle of a
-//! row, or if it begins among them and runs on past their tensor, or if it has all of a block's large matrix and reaches beyond both its ends.
+//! keep to a tensor's rows and columns, and a hole does not. So a run of zeros is a hole only if it breaks into ordinary weights in the middle
+//! of a row, and is long or runs on past their tensor, or if it takes the end of its file, and more than a whole block would. In doubt it is none.
 
 use super::files::{Extent, File};
 use std::io;
@@ -15,7 +15,7 @@ const SHORTEST_RUN: usize = 1024;
 const LONG_RUN: u64 = 512 << 10;
 /// Quantising turns a nearly dead expert into zeros with ragged ends.
 const LONG_RUN_IN_A_STACK: u64 = 4 << 20;
-/// Models that are made by hand for tests have smaller matrices, which may all be zeros.
+/// A smaller matrix says less about a model that was made by hand.
 const LARGE_MATRIX: u64 = 64 << 10;
 /// So many bytes at a row's end may be zeros by chance.
 const SLACK: u64 = 16;
@@ -81,7 +81,7 @@ pub fn check(
             None => joined.push(run),
         }
     }
-    let mut end = 0;
+    let (mut end, part_bytes) = (0, extents.iter().map(Extent::length).sum::<u64>());
     for extent in extents {
         let start = end;
         end += extent.length();
@@ -89,8 +89,16 @@ pub fn check(
         let later = &joined[joined.partition_point(|run| run.end <= start)..];
         for run in later.iter().take_while(|run| run.start < end) {
             let [first, last] = [run.start, run.end].map(|at| offset + at.clamp(start, end) - start);
-            let (tensor, is_whole) = (*offset..offset + length, last - first == *length);
-            if is_hole(file, tensor, rows, first..last)? && (!is_whole || has_weights(first_block)?) {
+            let is_lacking = if last - first < *length {
+                is_hole(file, *offset..offset + length, rows, first..last)?
+            } else {
+                // The file may end with one block that was zeroed on purpose.
+                let tail = file.length().checked_sub(part_bytes + SHORTEST_RUN as u64);
+                rows.is_vital
+                    && has_weights(first_block)?
+                    && tail.map_or(Ok(false), |tail| ends_blank(file, tail.min(first)))?
+            };
+            if is_lacking {
                 return Err(io::Error::other(format!(
                     "`{}` has {} bytes of zeros among its weights, as an unfinished download has; download it again",
                     rows.name,
@@ -108,25 +116,40 @@ fn is_hole(file: &File, tensor: Range<u64>, rows: &Rows, run: Range<u64>) -> io:
     let is_long = run.end - run.start >= ((tensor.end - tensor.start) / 8).clamp(SHORTEST_RUN as u64, long);
     let is_blank = |place: Range<u64>| io::Result::Ok(zeros_in(file, place)? == SHORTEST_RUN as u64);
     let (before, after) = (run.start - tensor.start, tensor.end - run.end);
-    let is_ragged = |rest: u64| (rows.row_bytes - rest % rows.row_bytes) % rows.row_bytes > SLACK;
-    let is_cut = |rest: u64| rest > SLACK && run.end - run.start > SLACK;
     let earlier = tensor.start.saturating_sub(SHORTEST_RUN as u64)..tensor.start;
     let later = tensor.end..tensor.end + SHORTEST_RUN as u64;
-    if run == tensor {
-        return Ok(rows.is_vital
-            && run.end - run.start >= LARGE_MATRIX
-            && is_blank(earlier)?
-            && is_blank(later)?);
-    }
-    let breaks_in = is_long && is_ragged(before) || after == 0 && is_cut(before) && is_blank(later)?;
-    let breaks_out = is_long && is_ragged(after) || before == 0 && is_cut(after) && is_blank(earlier)?;
-    Ok(breaks_in && is_ordinary(file, run.start - before.min(BORDER)..run.start)?
-        || breaks_out && is_ordinary(file, run.end..run.end + after.min(BORDER))?)
+    // What the run takes of the rows in which it begins and ends. Dead columns would take the same of the rows beside those.
+    let row = rows.row_bytes;
+    let [head, tail] =
+        [before, after].map(|rest| ((row - rest % row) % row).min(run.end - run.start).min(BORDER));
+    let breaks_in = head > SLACK
+        && (is_long || after == 0 && before > SLACK && is_blank(later)?)
+        && is_ordinary(file, run.start - before.min(BORDER)..run.start)?
+        && (before < row || is_ordinary(file, run.start - row..run.start - row + head)?);
+    let breaks_out = tail > SLACK
+        && (is_long || before == 0 && after > SLACK && is_blank(earlier)?)
+        && is_ordinary(file, run.end..run.end + after.min(BORDER))?
+        && (after < row || is_ordinary(file, run.end + row - tail..run.end + row)?);
+    Ok(breaks_in || breaks_out)
 }
 
-/// Whether a block's first large matrix begins with ordinary weights. A stand-in that only has a model's size is zeros throughout.
+/// Whether all of the `file` is zeros `from` there on.
+fn ends_blank(file: &File, from: u64) -> io::Result<bool> {
+    let mut end = file.length();
+    while end > from {
+        let start = end.saturating_sub(LONG_RUN).max(from);
+        if zeros_in(file, start..end)? < end - start {
+            return Ok(false);
+        }
+        end = start;
+    }
+    Ok(true)
+}
+
+/// Whether a block's first large matrix, or else its first, begins with ordinary weights. A stand-in that only has a model's size is zeros throughout.
 fn has_weights(block: &[Extent]) -> io::Result<bool> {
-    match block.iter().find(|extent| extent.length() >= LARGE_MATRIX) {
+    let matrices = block.iter().filter(|extent| matches!(extent, Extent::File { rows: Some(_), .. }));
+    match matrices.min_by_key(|extent| extent.length() < LARGE_MATRIX) {
         Some(Extent::File { file, offset, .. }) => is_ordinary(file, *offset..offset + BORDER),
         _ => Ok(false),
     }

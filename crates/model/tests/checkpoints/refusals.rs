@@ -96,6 +96,30 @@ fn padding_dead_neurons_and_untrained_matrices_are_no_holes() {
 }
 
 #[test]
+fn zeros_that_keep_to_rows_and_columns_are_no_hole_where_tensors_meet() {
+    // In this file ffn_down, ffn_gate, ffn_norm and ffn_up follow each other. Each case has rows, and columns in eighths.
+    let cases = [
+        vec![("ffn_down", 255..256, 0..8), ("ffn_gate", 0..4, 0..8)],
+        vec![("ffn_down", 0..256, 0..8), ("ffn_gate", 0..1, 0..8)],
+        vec![("ffn_down", 0..256, 7..8), ("ffn_gate", 0..4, 0..8)],
+        vec![("ffn_down", 252..256, 0..8), ("ffn_gate", 0..768, 0..1)],
+        vec![("ffn_gate", 500..768, 0..8), ("ffn_gate", 0..768, 6..8)],
+        vec![("attn_v", 0..128, 0..8), ("ffn_down", 0..256, 0..8), ("ffn_gate", 0..768, 0..8)],
+    ];
+    for case in cases {
+        let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(2));
+        for (name, rows, eighths) in case {
+            let Tensor { shape, bytes, .. } = gguf.tensors.get_mut(&format!("blk.1.{name}.weight")).unwrap();
+            let length = bytes.len() / shape[1] as usize;
+            for row in bytes.chunks_mut(length).take(rows.end).skip(rows.start) {
+                row[length * eighths.start / 8..length * eighths.end / 8].fill(0);
+            }
+        }
+        crate::open(&gguf.write(dir.path(), "zeros.gguf"));
+    }
+}
+
+#[test]
 fn a_broken_folder_says_what_is_wrong() {
     let dir = tempdir().unwrap();
     assert_refused(dir.path(), "no config.json");
