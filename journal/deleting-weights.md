@@ -14,7 +14,7 @@ and [the last copy of a running swarm](bugs/weights-a-living-swarm-loses-its-las
 | an extended attribute on each file | FAT and older tmpfs have none, and copies lose it |
 | **the manifest's hashes** | a file in which a chunk has the model's hash holds weights, whoever wrote it and whenever. It usually takes one megabyte's reading |
 
-Two kinds of file of ours have no sound chunk. A claim of room is known by its length, one byte short of the part's, and a torn first write by the process that tore it. Anything else stays.
+Two kinds of file of ours have no sound chunk. A claim of room is known by its length, one byte short of the part's, and a torn first write is given that length. Anything else stays, but for a file in a part's place that has a length, no data and no lock: that is a claim which has lapsed.
 
 ## When a model is left
 

@@ -252,3 +252,34 @@ def test_two_peers_that_fetch_at_once_stay_within_the_disk_that_they_share(swarm
     first.child.send_signal(signal.SIGCONT)
     first.until("serving")
     assert size(weights) <= limit and second.child.poll() is None
+
+
+def test_another_model_s_weights_take_no_blocks_from_a_peer_that_has_them(swarm, models, tmp_path):
+    founder, weights = founder_at(swarm, models[0]), tmp_path / "weights"
+    assert volunteer(swarm, founder, weights, "--disk 600kB") == [0, 8]
+    volunteer(swarm, founder_at(swarm, models[1]), weights)
+    parts = set(weights.glob("*/*"))
+    assert volunteer(swarm, founder, weights, "--disk 600kB") == [0, 8]
+    assert set(weights.glob("*/*")) == parts
+
+
+def test_a_fetch_that_was_broken_off_leaves_no_claim_that_counts(swarm, models, tmp_path):
+    weights = tmp_path / "weights"
+    volunteer(swarm, founder_at(swarm, models[0]), weights)
+    fetched, *claims = sorted(weights.glob("*/*"))
+    content = fetched.read_bytes()
+    for claim in claims:
+        length = claim.stat().st_size - 1
+        os.truncate(claim, 0)
+        os.truncate(claim, length)
+    assert volunteer(swarm, founder_at(swarm, models[1]), weights, "--disk 650kB") == [0, 9]
+    assert size(weights) <= 650_000 and fetched.read_bytes() == content
+
+
+def test_a_torn_part_counts_only_by_its_length(swarm, models, tmp_path):
+    founder, weights = founder_at(swarm, models[0]), tmp_path / "weights"
+    volunteer(swarm, founder, weights, "--blocks 1..3")
+    limit = size(weights) + 1000
+    os.truncate(the_store(weights) / "block-1", 100)
+    assert volunteer(swarm, founder, weights, f"--blocks 4..6 --disk {limit}") == [4, 6]
+    assert size(weights) <= limit

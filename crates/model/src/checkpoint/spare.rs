@@ -87,7 +87,7 @@ impl Checkpoint {
     }
 
     /// Whether the file in the place of `part` is one that a fetch or a copy has left.
-    fn is_ours(&self, part: Part) -> bool {
+    pub(super) fn is_ours(&self, part: Part) -> bool {
         let Some(store) = self.store_or_copies() else { return false };
         let Ok(file) = fs::symlink_metadata(store.path(part)) else { return false };
         let has_weights =

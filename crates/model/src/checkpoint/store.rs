@@ -68,29 +68,38 @@ impl Store {
         File::open(self.path(part))?.read_exact_at(offset, bytes)
     }
 
-    /// It reserves the chunk's part too, if `check_room` allows that. No other part is begun meanwhile.
+    /// It reserves the chunk's part too, if `claim_room` allows that, and keeps the locks that this gives. No other part is begun meanwhile.
     pub fn write(
         &self,
         chunk: Chunk,
         bytes: &[u8],
-        check_room: impl FnOnce() -> io::Result<()>,
+        claim_room: impl FnOnce() -> io::Result<Vec<(Part, File)>>,
     ) -> io::Result<()> {
         relay_disk::create_folder(&self.folder, Readers::Usual)?;
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false);
         let mut reserved = self.reserved();
         if reserved.iter().all(|(part, _)| *part != chunk.part) {
-            check_room()?;
-            let _created = self.wait_for(chunk.part, &options)?;
-            // A file that stayed open for writing would keep its file system from being made read-only.
-            reserved.push((chunk.part, self.wait_for(chunk.part, File::options().read(true))?));
+            for (part, lock) in claim_room()? {
+                if reserved.iter().all(|(known, _)| *known != part) {
+                    reserved.push((part, lock));
+                }
+            }
+        }
+        if reserved.iter().all(|(part, _)| *part != chunk.part) {
+            reserved.push((chunk.part, self.begin(chunk.part)?));
         }
         drop(reserved);
-        let written = options.open(self.path(chunk.part))?.write_all_at(chunk.offset(), bytes);
+        let written = for_writing().open(self.path(chunk.part))?.write_all_at(chunk.offset(), bytes);
         if written.is_err() && !self.is_torn(chunk.part) {
             guard(&self.torn).push(chunk.part);
         }
         written
+    }
+
+    /// Creates a part's file if there is none, and [locks](Self::lock) it.
+    pub fn begin(&self, part: Part) -> io::Result<File> {
+        let _created = self.wait_for(part, &for_writing())?;
+        // A file that stayed open for writing would keep its file system from being made read-only.
+        self.wait_for(part, File::options().read(true))
     }
 
     pub fn is_torn(&self, part: Part) -> bool {
@@ -146,6 +155,10 @@ impl Store {
     fn reserved(&self) -> MutexGuard<'_, Vec<(Part, File)>> {
         guard(&self.reserved)
     }
+}
+
+fn for_writing() -> OpenOptions {
+    File::options().read(true).write(true).create(true).truncate(false).clone()
 }
 
 fn guard<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -27,7 +27,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(60);
 const RECORDS_FOLDER: &str = "relay-stores";
 
 /// What to hold with a `disk` of that size. Where the user has not `wanted` a span, it is no longer than memory has `chosen`, nor than
-/// fits beside the other models that must stay.
+/// fits beside the other models that must stay. But blocks that are here already need no room.
 pub async fn fit(
     node: &NodeOptions,
     disk: Option<ByteSize>,
@@ -40,7 +40,11 @@ pub async fn fit(
     let needed = |holding| bytes(checkpoint, node.model.info().blocks, holding);
     let longest = |room| (1..=length(chosen)).rev().map(Holding::Any).find(|&it| needed(it) <= room);
     let (mut taken, most) = (checkpoint.others_bytes(), longest(disk.0));
-    let is_crowded = |taken| wanted.is_none() && longest(disk.0.saturating_sub(taken)) != most;
+    let stored = checkpoint.stored_blocks();
+    let runs = stored.chunk_by(|block, next| block + 1 == *next);
+    let here = runs.map(|run| needed(Holding::Any(run.len() as u16))).max().unwrap_or(0).min(disk.0);
+    let beside = |taken| longest(disk.0.saturating_sub(taken).max(here));
+    let is_crowded = |taken| wanted.is_none() && beside(taken) != most;
     if let Some(left) = node.left_models.as_ref().filter(|_| is_crowded(taken)) {
         taken = taken.saturating_sub(left.bytes().await);
     }
@@ -48,7 +52,7 @@ pub async fn fit(
         let taken = ByteSize(taken).display().si();
         tracing::warn!("other models' weights take {taken} of --disk, so this peer holds fewer blocks");
     }
-    let holding = wanted.map(|_| chosen).or(longest(disk.0.saturating_sub(taken))).unwrap_or(Holding::Any(1));
+    let holding = wanted.map(|_| chosen).or(beside(taken)).unwrap_or(Holding::Any(1));
     if needed(holding) > disk.0 {
         let (span, needed, disk) =
             (length(holding), ByteSize(needed(holding)).display().si(), disk.display().si());
