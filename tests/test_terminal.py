@@ -187,6 +187,20 @@ def test_what_is_typed_or_pasted_during_an_answer_is_asked_whole(swarm, request,
     assert (tmp_path / "relay/chat-history").read_text().splitlines()[1:] == ["one", "cafe", paste.replace("\r", "\\n")]
 
 
+def test_a_history_that_is_a_link_stays_one(swarm, request, tmp_path, monkeypatch):
+    swarm.serve("0..8")
+    monkeypatch.setitem(ENVIRONMENT, "XDG_CACHE_HOME", str(tmp_path))
+    link = tmp_path / "relay/chat-history"
+    link.parent.mkdir()
+    link.symlink_to("../vault")
+    terminal = Terminal("chat", "--join", swarm.join, "--max-tokens", "1")
+    request.addfinalizer(terminal.kill)
+    terminal.until(">>>$")
+    terminal.type("one\r")
+    terminal.until("(?s)>>> one\n.*>>>$")
+    assert link.is_symlink() and (tmp_path / "vault").read_text().splitlines()[1:] == ["one"]
+
+
 @pytest.mark.parametrize("is_answering", [False, True])
 def test_a_chat_that_is_terminated_leaves_the_terminal_as_it_was(swarm, request, is_answering):
     swarm.serve("0..8", "--step-ms 2")

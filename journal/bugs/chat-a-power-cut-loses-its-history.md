@@ -8,8 +8,8 @@
 
 **Cause.** rustyline never syncs the file. Once that has 100 lines it also empties it before each write, so a crash or a full disk could lose all.
 
-**Fix.** The history is read, added to and saved as any other file: as a draft that is synced and renamed. Chats take turns at that.
+**Fix.** The history is read, added to and saved as any other file: as a draft that is synced and renamed. Chats take turns at that. A link is followed, since at first the rename replaced it and left prompts where their owner did not want them.
 
-**Test.** `a_line_is_added_without_writing_into_the_old_file` in `crates/relay/src/keyboard.rs`.
+**Test.** `a_line_is_added_without_writing_into_the_old_file` in `crates/relay/src/keyboard.rs`. `test_a_history_that_is_a_link_stays_one` in `tests/test_terminal.py`.
 
 **Cost.** Two syncs for each line that is typed.

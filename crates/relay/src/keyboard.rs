@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IsTerminal};
+use std::iter::successors;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
@@ -72,7 +73,14 @@ impl Keyboard {
 
 /// rustyline's own appending never syncs, and empties a long file before it writes it again.
 fn remember(file: &Path, line: &str) -> rustyline::Result<()> {
+    const MOST_LINKS: usize = 40;
     let (_turn, mut history) = (file.parent().map(Turn::take), DefaultHistory::new());
+    // Its owner may have linked it into an encrypted folder, or to /dev/null.
+    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let file = &successors(Some(file.into()), follow).take(MOST_LINKS).last().expect("it begins with one");
+    if file.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+        return Ok(());
+    }
     if file.exists() {
         history.load(file)?;
     }
