@@ -10,6 +10,6 @@
 
 **Fix.** An invitation bears no time of its own, but that of the removal which it follows, or 0. A removal is always later than the one before it, so it voids all invitations so far. [The design](../members.md#who-is-removed) has what is left.
 
-**Test.** `a_removal_voids_an_invitation_that_the_founder_has_no_note_of_however_slow_her_clock_is` in `crates/net/src/members/tests.rs`.
+**Test.** `a_removal_voids_an_invitation_that_the_founder_has_no_note_of_however_slow_her_clock_is` in `crates/net/src/members/tests.rs`, and `tests/test_restored_list.py`.
 
-**Cost.** The founder's list has one more number for each name. A name that is added by a founder who has yet to hear of its removal gets a void invitation.
+**Cost.** The founder's list has one more number for each name. A name that is added by a founder who has yet to hear of its removal gets a void invitation. Only a trust in her clock could prevent that. Once she has heard, `list` says so, and she can add the name again.

@@ -198,7 +198,11 @@ fn show(list: &MemberList, output: Output) -> anyhow::Result<()> {
         let invited_ms = list.invited.get(name).map(|it| it.made_ms);
         let removed_ms = list.removal_of(name).filter(|_| !list.is_member(name)).map(|it| it.removed_ms);
         let is_in_doubt = removed_ms.is_some() && list.in_doubt.contains(name);
-        if is_in_doubt {
+        if removed_ms.is_some_and(|removed_ms| invited_ms > Some(removed_ms)) && is_in_doubt {
+            output.warn(format_args!(
+                "the invitation of `{name}` is void, since it was made before this list knew of their removal; add them again"
+            ));
+        } else if is_in_doubt {
             output.warn(format_args!(
                 "`{name}` was removed after this list was backed up, and may have been added again; to be sure that they are \
                  out, remove them again"
