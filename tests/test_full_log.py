@@ -38,3 +38,25 @@ def test_a_peer_ends_with_the_reader_of_its_pipe():
     with subprocess.Popen(["timeout", str(PATIENCE), *SERVE], env=ENVIRONMENT, stdout=subprocess.PIPE) as peer:
         peer.stdout.close()
         assert peer.wait() == 1
+
+
+def test_a_line_that_was_cut_short_is_finished_after_a_pause(tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "XDG_STATE_HOME", str(tmp_path / "state"))
+    log, errors = tmp_path / "log", tmp_path / "errors"
+    log.write_text("\n" * 100_000)
+    with log.open("a") as stdout, errors.open("w") as stderr:
+        command = ["sh", "-c", f'trap "" {signal.SIGXFSZ:d}; exec "$@"', "sh", *SERVE]
+        peer = subprocess.Popen(command, env=ENVIRONMENT, stdout=stdout, stderr=stderr)
+    try:
+        until(lambda: "serving" in log.read_text())
+        resource.prlimit(peer.pid, resource.RLIMIT_FSIZE, (log.stat().st_size + 10, resource.RLIM_INFINITY))
+        until(lambda: "is dropped" in errors.read_text())
+        run("pause")
+        resource.prlimit(peer.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        run("resume")
+        until(lambda: log.read_text().count('"listening"') == 2)
+        peer.terminate()
+        peer.wait(PATIENCE)
+    finally:
+        peer.kill()
+    assert all("event" in json.loads(line) for line in log.read_text().strip().splitlines())

@@ -146,6 +146,24 @@ def test_a_neighbour_whose_name_is_unknown_for_now_waits_for_its_own_swarm(tmp_p
         assert says(peer, "serving", 2)["blocks"] == [0, 2]
 
 
+def test_a_peer_listens_at_its_name_s_new_address_if_the_machine_has_lost_the_old_one(tmp_path):
+    if reason := why_not():
+        pytest.skip(f"it needs network namespaces: {reason}")
+    with closing(Internet()) as internet:
+        ben, hosts = internet.server(), tmp_path / "hosts"
+        ben.ip("address add 192.168.7.1/32 dev lo")
+        hosts.write_text("192.168.7.1 ben.test\n")
+        named = [*ben.prefix, "unshare", "--mount", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+        with started("serve --model seeded:2 --listen ben.test:4001", named) as peer:
+            says(peer, "serving")
+            ben.ip("address add 192.168.7.2/32 dev lo")
+            pause(peer)
+            hosts.write_text("192.168.7.2 ben.test\n")
+            ben.ip("address del 192.168.7.1/32 dev lo")
+            run("resume")
+            assert says(peer, "listening", 2)["address"].startswith("/ip4/192.168.7.2/tcp/4001/")
+
+
 def test_a_founder_keeps_her_commit(hub):
     with started(f"serve {HERE} --model hf:ada/fish") as peer:
         says(peer, "serving")

@@ -8,7 +8,7 @@
 
 **Cause.** An error on stdout was forgiven only if stdout had been a terminal at the start. One that has hung up is none, and a pause is a start.
 
-**Fix.** `serve`, `gateway` and `up` drop what stdout does not take, and say so once. A line that was cut is finished first, once there is room. A pipe whose reader has gone still ends them.
+**Fix.** `serve`, `gateway` and `up` drop what stdout does not take, and say so once. A line that was cut is finished first, once there is room. A pipe whose reader has gone still ends them. The rest of a cut line goes along through a pause, which at first lost it.
 
 **Test.** `tests/test_full_log.py`.
 

@@ -10,7 +10,7 @@ The table of flags then showed that a peer with a folder and `--listen IP:0` cam
 
 **Cause.** A pause ran the same command again, with every check of a first start, and only silence at `--join` was tried again.
 
-**Fix.** [What the first start made of the command goes along](../a-volunteer-s-week.md#a-pause-is-no-new-start). Until it serves again, a peer tries again after any error but a removal or a replaced key.
+**Fix.** [What the first start made of the command goes along](../a-volunteer-s-week.md#a-pause-is-no-new-start). Until it serves again, a peer tries again after any error but a removal or a replaced key. The name in `--listen` or `--metrics` is looked up again if the machine has lost its address, which at first was tried for ever.
 
 **Test.** `test_the_same_peer_comes_back` and its neighbours in `tests/test_pauses.py`.
 

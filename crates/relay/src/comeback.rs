@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::env;
 use std::ffi::OsString;
-use std::io::Write;
-use std::net::SocketAddr;
+use std::io::{ErrorKind, Write};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use relay_model::{ModelError, ModelSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::flags::{self, Sockets};
-use crate::{stderr, system};
+use crate::{output, stderr, system};
 
 /// It has secrets, which only a process's owner can read there.
 const VARIABLE: &str = "RELAY_COMEBACK";
@@ -52,6 +52,8 @@ pub struct Comeback {
     pub is_returning: bool,
     /// How long the next start waits, after one that has failed.
     pub delay: Duration,
+    /// The rest of a line that a full disk has cut short.
+    pub unwritten: Vec<u8>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,6 +75,9 @@ pub fn is_inherited() -> bool {
 /// Any thread may call it. It returns only if that cannot be done.
 pub fn start_again() -> anyhow::Error {
     let _ = stderr::Stderr.flush();
+    if let Some(unwritten) = output::unwritten() {
+        comeback().unwritten = unwritten;
+    }
     let json = serde_json::to_string(&*comeback()).expect("it is plain data");
     let error = system::start_again((VARIABLE, json.into()));
     anyhow::Error::new(error).context("cannot start again, to pause")
@@ -89,8 +94,15 @@ pub fn sockets(text: &str) -> Result<Sockets, &'static str> {
     Ok(Sockets { text: text.into(), all })
 }
 
-/// As [`flags::socket`].
+/// As [`flags::socket`], for one to listen on. A name is looked up again if this machine has lost its address.
 pub fn socket(text: &str) -> Result<SocketAddr, &'static str> {
+    let ip = sockets(text)?.all[0].ip();
+    if is_inherited()
+        && TcpListener::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable)
+        && let Ok(now) = flags::sockets(text)
+    {
+        comeback().sockets.insert(text.into(), now.all);
+    }
     Ok(sockets(text)?.all[0])
 }
 

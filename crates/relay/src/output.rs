@@ -2,9 +2,10 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, Write};
-use std::sync::Mutex;
+use std::mem::take;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, Mutex};
 use std::time::SystemTime;
 
 use clap::builder::BoolishValueParser;
@@ -15,11 +16,13 @@ use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
+use crate::comeback::comeback;
 use crate::stderr;
 use crate::swarm::Invitation;
 
 static IS_NODE: AtomicBool = AtomicBool::new(false);
 static HAS_DROPPED: AtomicBool = AtomicBool::new(false);
+static UNWRITTEN: LazyLock<Mutex<Vec<u8>>> = LazyLock::new(|| take(&mut comeback().unwritten).into());
 
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
@@ -273,14 +276,23 @@ fn write_at_once(text: impl Display) -> io::Result<()> {
     }
 }
 
+/// What a node still owes to stdout. `None` while a write is under way, which a stopped terminal may hold up for good.
+pub fn unwritten() -> Option<Vec<u8>> {
+    UNWRITTEN.try_lock().ok().map(|bytes| bytes.clone())
+}
+
 /// What is left of a text that was cut short goes before the next, so that a log has only whole lines once its disk has room again.
 fn write_whole(text: &[u8]) -> io::Result<()> {
-    static UNWRITTEN: Mutex<Vec<u8>> = Mutex::new(Vec::new());
     let (mut unwritten, mut stdout) =
         (UNWRITTEN.lock().expect("no holder of the lock panics"), io::stdout().lock());
     let mut drain = |bytes: &mut Vec<u8>| {
         while !bytes.is_empty() {
-            match stdout.write(bytes) {
+            // The standard library would keep the rest of a line in a buffer of its own, which a pause loses.
+            #[cfg(unix)]
+            let written = rustix::io::write(&stdout, bytes).map_err(io::Error::from);
+            #[cfg(not(unix))]
+            let written = stdout.write(bytes);
+            match written {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => drop(bytes.drain(..written)),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
