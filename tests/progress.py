@@ -32,6 +32,7 @@ LONGEST = [
     "test_friends.py",
     "test_gpu.py",
     "test_routers.py",
+    "test_without_founder.py",
 ]
 
 

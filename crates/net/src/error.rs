@@ -35,7 +35,9 @@ pub enum NetError {
         tell_apart(.ours, .theirs)
     )]
     OtherModel { ours: String, theirs: String },
-    #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
+    #[error(
+        "no peer has {0}, or none that has can be reached; start one with the whole model, `relay serve --join ADDRESS --model FILE`"
+    )]
     NoWeights(Part),
     #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept))]
     NoRoom { span: Span, kept: Option<Part>, source: Box<ModelError> },

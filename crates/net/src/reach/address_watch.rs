@@ -328,7 +328,8 @@ pub fn scope(ip: IpAddr) -> Scope {
     }
 }
 
-fn is_local(socket: SocketAddr) -> bool {
+/// Whether this machine has that address.
+pub fn is_local(socket: SocketAddr) -> bool {
     UdpSocket::bind((socket.ip(), 0)).is_ok()
 }
 

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-pub use address_watch::{AddressWatch, Move, Scope, scope};
+pub use address_watch::{AddressWatch, Move, Scope, is_local, scope};
 pub use behaviours::{Circuits, CircuitsEvent, Relaying};
 use gate::Admits;
 pub use gate::Gate;

@@ -7,6 +7,7 @@ use relay_protocol::{AnswerKey, true_answer};
 use rustc_hash::FxHashMap;
 use tokio::task::spawn_blocking;
 
+use super::Ways;
 use super::fetch::fetch_block;
 use crate::{NetError, NodeOptions};
 
@@ -18,6 +19,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 pub struct OwnAnswers {
     options: NodeOptions,
+    ways: Ways,
     blocks: Arc<Mutex<FxHashMap<u16, Attempt>>>,
 }
 
@@ -28,8 +30,8 @@ enum Attempt {
 }
 
 impl OwnAnswers {
-    pub fn new(options: &NodeOptions) -> OwnAnswers {
-        OwnAnswers { options: NodeOptions { fetches: None, ..options.clone() }, blocks: Arc::default() }
+    pub fn new(options: &NodeOptions, ways: Ways) -> OwnAnswers {
+        OwnAnswers { options: NodeOptions { fetches: None, ..options.clone() }, ways, blocks: Arc::default() }
     }
 }
 
@@ -44,9 +46,9 @@ impl AnswerKey for OwnAnswers {
         };
         if is_due && !blocks.values().any(|it| matches!(it, Attempt::Running)) {
             blocks.insert(block, Attempt::Running);
-            let (options, blocks) = (self.options.clone(), self.blocks.clone());
+            let (options, ways, blocks) = (self.options.clone(), self.ways.clone(), self.blocks.clone());
             tokio::spawn(async move {
-                let ended = work_out(options, block).await.map_or_else(
+                let ended = work_out(options, ways, block).await.map_or_else(
                     |error| {
                         tracing::warn!("cannot tell which holder of block {block} computes wrongly: {error}");
                         Attempt::Failed(Instant::now())
@@ -60,9 +62,9 @@ impl AnswerKey for OwnAnswers {
     }
 }
 
-async fn work_out(options: NodeOptions, block: u16) -> Result<u64, NetError> {
+async fn work_out(options: NodeOptions, ways: Ways, block: u16) -> Result<u64, NetError> {
     tracing::info!("holders of block {block} differ; loading it to see which is right");
-    fetch_block(&options, block).await?;
+    fetch_block(&options, ways, block).await?;
     let computed = spawn_blocking(move || true_answer(&options.model, block)).await;
     Ok(computed.map_err(|_| NetError::Stopped)??)
 }

@@ -15,10 +15,11 @@ use tokio::time::sleep;
 
 use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
-use super::stream::{Ask, WEIGHTS_PROTOCOL, read_when_ready, send};
+use super::stream::{Ask, read_when_ready, send};
 use super::wanted::{OVERDUE, Wanted};
+use super::ways::{self, Ways};
 use crate::call::Call;
-use crate::{Client, FetchEvent, Identity, JoinAddress, NetError, NodeOptions, peer_name};
+use crate::{Client, FetchEvent, Identity, NetError, NodeOptions, peer_name};
 
 /// How many nodes are fetched from at once. Homes download several times faster than they upload.
 const SOURCES: usize = 4;
@@ -60,8 +61,8 @@ pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {
 }
 
 /// Fetches what a client needs to compute one block, if it is not on this machine.
-pub(super) async fn fetch_block(options: &NodeOptions, block: u16) -> Result<(), NetError> {
-    if let Some(fetcher) = Fetcher::new(options, None) {
+pub(super) async fn fetch_block(options: &NodeOptions, ways: Ways, block: u16) -> Result<(), NetError> {
+    if let Some(fetcher) = Fetcher::new(options, Some(ways)) {
         fetcher.fetch(fetcher.checkpoint().parts_for(block..block + 1), CLIENT_ROUNDS).await?;
     }
     Ok(())
@@ -70,6 +71,7 @@ pub(super) async fn fetch_block(options: &NodeOptions, block: u16) -> Result<(),
 #[derive(Clone)]
 pub struct Fetcher {
     node: NodeOptions,
+    ways: Ways,
     /// Set while it fetches a span, for which other parts may make way. Whoever makes room holds the lock.
     making_room_for: Option<Arc<tokio::sync::Mutex<Span>>>,
 }
@@ -84,12 +86,11 @@ struct Pipeline {
 }
 
 impl Fetcher {
-    /// `None` for a model that this machine has all of, and no other place for.
-    pub fn new(options: &NodeOptions, also_ask: Option<JoinAddress>) -> Option<Fetcher> {
+    /// `None` for a model that this machine has all of, and no other place for. A node that is running gives its `ways`.
+    pub fn new(options: &NodeOptions, ways: Option<Ways>) -> Option<Fetcher> {
         let checkpoint = options.model.checkpoint()?;
-        let mut options = checkpoint.takes_chunks().then(|| options.clone())?;
-        options.join.extend(also_ask);
-        Some(Fetcher { node: options, making_room_for: None })
+        let node = checkpoint.takes_chunks().then(|| options.clone())?;
+        Some(Fetcher { node, ways: ways.unwrap_or_default(), making_room_for: None })
     }
 
     /// Ends once all that a holder of `span` needs is on disk, undamaged and synced. If the disk fills up, other parts make way,
@@ -126,7 +127,7 @@ impl Fetcher {
         let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
         others.retain(|part| !needed.contains(part));
         let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
-        make_room(&self.node, others, sources).await.map_err(|_| NetError::Stopped)
+        make_room(&self.ways.of(&self.node), others, sources).await.map_err(|_| NetError::Stopped)
     }
 
     async fn sync(&self, parts: Vec<Part>, fetched_bytes: u64) -> Result<(), NetError> {
@@ -258,7 +259,8 @@ impl Fetcher {
     /// Holders of what is wanted come first, which spares the founder. Any other node may have it too,
     /// in a whole file or from an earlier span; most likely one that was given the model to seed it.
     async fn sources(&self, parts: Vec<Part>) -> Result<Vec<Contact>, NetError> {
-        let scout = Client::start(NodeOptions { identity: Identity::random(), ..self.node.clone() })?;
+        let node = self.ways.of(&self.node);
+        let scout = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
         let mut adverts = scout.survey().await;
         let holds = |advert: &Advert| {
             let held = self.checkpoint().parts_for(advert.span.start..advert.span.end);
@@ -269,7 +271,7 @@ impl Fetcher {
         let (likeliest, others) = adverts.split_at(LIKELIEST_TRIED.min(adverts.len()));
         let mut sources: Vec<_> = likeliest.iter().map(|advert| advert.contact.clone()).collect();
         let others = others.sample(&mut rand::rng(), OTHERS_TRIED).map(|advert| &advert.contact);
-        for contact in self.node.join.iter().map(|address| &address.0).chain(others) {
+        for contact in node.join.iter().map(|address| &address.0).chain(others) {
             if !sources.contains(contact) {
                 sources.push(contact.clone());
             }
@@ -308,6 +310,7 @@ impl Fetcher {
         mut hang_up: HangUp,
     ) -> Result<(), NetError> {
         let (mut pipeline, mut lacks) = (Pipeline::default(), Vec::new());
+        let node = self.ways.of(&self.node);
         loop {
             let take = |_| lock(wanted).take(&lacks, Instant::now());
             let mut more: Vec<Chunk> = (0..pipeline.room()).map_while(take).collect();
@@ -318,7 +321,7 @@ impl Fetcher {
             }
             pipeline.asked.extend(&more);
             let answer = tokio::select! {
-                answer = pipeline.exchange(more, &source, &self.node) => answer,
+                answer = pipeline.exchange(more, &source, &node) => answer,
                 _ = &mut hang_up => Err(io::ErrorKind::TimedOut.into()),
             };
             let chunk = pipeline.asked.pop_front().expect("something was asked");
@@ -412,7 +415,7 @@ impl Pipeline {
     ) -> io::Result<Vec<u8>> {
         let call = match &mut self.call {
             Some(call) => call,
-            none => none.insert(Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await?),
+            none => none.insert(ways::call(source, node).await?),
         };
         for chunk in more {
             send(call.stream(), &Ask::Chunk(chunk)).await?;

@@ -9,8 +9,8 @@ use relay_model::{Checkpoint, Part, SparePart};
 use relay_protocol::Contact;
 use tokio::task::spawn_blocking;
 
-use super::stream::{Ask, WEIGHTS_PROTOCOL, read_when_ready, send};
-use crate::call::Call;
+use super::stream::{Ask, read_when_ready, send};
+use super::ways;
 use crate::{NodeOptions, peer_name};
 
 /// How many nodes are asked at once, so that a few dead ones hold nothing up.
@@ -70,7 +70,7 @@ async fn is_elsewhere(node: &NodeOptions, spare: &Arc<SparePart>, sources: &mut 
 
 /// Whether `source` proves that it has each sound chunk of `spare`.
 async fn has_all(node: &NodeOptions, spare: &Arc<SparePart>, source: &Contact) -> io::Result<bool> {
-    let mut call = Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await?;
+    let mut call = ways::call(source, node).await?;
     let key = rand::random();
     for chunks in spare.chunks.chunks(PROOFS_AHEAD) {
         let (spare, chunks) = (spare.clone(), chunks.to_vec());

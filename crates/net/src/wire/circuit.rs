@@ -67,6 +67,10 @@ impl Wire {
             .is_some_and(|first| self.channels[first].is_circuit())
     }
 
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.open.contains_key(&node)
+    }
+
     pub fn is_connected_at(&self, node: NodeId, socket: SocketAddr) -> bool {
         self.open.get(&node).into_iter().flatten().any(|open| self.channels[open].remote == Some(socket))
     }

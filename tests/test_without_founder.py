@@ -1,0 +1,74 @@
+"""Friends behind routers, most of them after their founder has left. All run at once."""
+
+import pytest
+from harness import MODEL, reference, until
+from test_guests import write_wide_model
+from world import all_at_once
+
+
+def found(world, model=MODEL, flags=""):
+    founder = world.type(world.internet.server(), f"serve --invite --model {model} --span 0 {flags}")
+    return founder, f"{founder.latest('invitation')['invitation']} {flags}"
+
+
+def serve(world, machine, args):
+    peer = world.type(machine, f"serve --no-port-mapping --cache-positions 1024 {args}")
+    until(lambda: peer.events("serving"), 120)
+    return peer
+
+
+def leave(peer):
+    peer.child.terminate()
+    peer.end()
+
+
+def by_way_of(world, peer):
+    """What a newcomer joins by, now that the invitation leads nowhere."""
+    return f"{peer.latest('listening')['address']} --swarm-key {next(world.folder.rglob('swarm.key'))}"
+
+
+def is_answered(world, machine, way_in, model=MODEL):
+    session = world.type(machine, f"generate --join {way_in} --ids 1 --max-tokens 4 --temperature 0")
+    return session.end()["digest"] == reference([1], 4, model=str(model))["digest"]
+
+
+def a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost(world):
+    model = write_wide_model(world.folder / "model", width=64)
+    founder, invitation = found(world, model)
+    serve(world, world.internet.server(), f"{invitation} --model {model} --blocks 0..4")
+    doomed = [serve(world, world.internet.server(), f"{invitation} --blocks 4..8") for _ in range(2)]
+    home = world.internet.home(is_punchable=False, forwarded_port=4001)
+    spare = serve(world, home, f"{invitation} --span 4 --listen 0.0.0.0:4001")
+    assert spare.latest("serving")["blocks"] == [0, 4]
+    for peer in [founder, *doomed]:
+        leave(peer)
+    until(lambda: spare.latest("serving")["blocks"] == [4, 8], 120)
+    assert is_answered(world, world.internet.server(), by_way_of(world, spare), model)
+
+
+def with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer(world):
+    model = write_wide_model(world.folder / "model", width=64)
+    founder, invitation = found(world, model)
+    ben, cy = (world.internet.home(is_punchable=True) for _ in range(2))
+    for peer in [serve(world, ben, f"{invitation} --blocks 0..4"), serve(world, cy, f"{invitation} --blocks 4..8")]:
+        peer.latest("complete")
+    assert is_answered(world, cy, invitation, model)
+    until(lambda: ben.connections_to(cy))
+    leave(founder)
+    assert is_answered(world, ben, invitation, model)
+
+
+STORIES = [
+    a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
+    with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
+]
+
+
+@pytest.fixture(scope="module")
+def running(request, tmp_path_factory):
+    yield from all_at_once(request, tmp_path_factory)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_among_friends(running, story):
+    running(story)
