@@ -58,9 +58,28 @@ def with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_
     assert is_answered(world, ben, invitation, model)
 
 
+def restart_the_last_relay(world, ben, flags=""):
+    founder, invitation = found(world, flags=flags)
+    cy, args = world.internet.home(is_punchable=False), f"{invitation} --blocks 0..4 --listen 0.0.0.0:4001"
+    relay, guest = serve(world, ben, args), serve(world, cy, f"{invitation} --blocks 4..8")
+    guest.latest("complete")
+    leave(founder)
+    until(lambda: guest.latest("circuit")["host"] == relay.latest("listening")["peer"])
+    leave(relay)
+    until(lambda: "nobody can reach this peer" in guest.said())
+    again = serve(world, ben, args)
+    again.latest("complete")
+    assert is_answered(world, world.internet.server(), f"{by_way_of(world, again)} {flags}")
+
+
+def a_friend_who_relays_for_the_other_serves_again_after_a_restart(world):
+    restart_the_last_relay(world, world.internet.server())
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
+    a_friend_who_relays_for_the_other_serves_again_after_a_restart,
 ]
 
 

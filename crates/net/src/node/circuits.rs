@@ -58,7 +58,19 @@ impl<M: Machine> Node<M> {
     pub(super) fn on_circuit_event(&mut self, event: CircuitsEvent) {
         let CircuitsEvent::Relay(reply) = event;
         tracing::debug!(?reply, "a relay has replied");
+        let is_accepted = reply.outcome.is_ok();
         self.reach.on_reply(reply);
+        if is_accepted {
+            self.tell_bootstrap();
+        }
+    }
+
+    /// A relayed peer keeps calling its relay, as it does those that it joined by. A relay that has restarted may know nobody else,
+    /// and cannot call a guest that it has never heard of.
+    pub(super) fn tell_bootstrap(&mut self) {
+        let relay = self.reach.relayed_peer().and_then(|it| Some(it.reservation.as_ref()?.relay.clone()));
+        let relay = relay.filter(|relay| !self.bootstrap.contains(relay));
+        self.machine.set_bootstrap(relay.into_iter().chain(self.bootstrap.iter().cloned()).collect());
     }
 
     pub(super) fn dial_through(&mut self, relayed_peer: NodeId, relay: Contact, home: Option<SocketAddr>) {
