@@ -76,10 +76,28 @@ def a_friend_who_relays_for_the_other_serves_again_after_a_restart(world):
     restart_the_last_relay(world, world.internet.server())
 
 
+def so_does_one_with_a_forwarded_port(world):
+    restart_the_last_relay(world, world.internet.home(is_punchable=False, forwarded_port=4001))
+
+
+def a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_has(world):
+    founder, invitation = found(world)
+    home, args = world.internet.home(is_punchable=False, forwarded_port=4001), f"{invitation} --blocks 0..8 --listen 0.0.0.0:4001"
+    leave(serve(world, home, args))
+    leave(founder)
+    world.internet.renumber(home.router)
+    again = serve(world, home, args)
+    world.type(founder.machine, founder.args)
+    until(lambda: f"is now {home.router.public_ip}:4001" in again.said())
+    assert is_answered(world, world.internet.server(), invitation)
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
     a_friend_who_relays_for_the_other_serves_again_after_a_restart,
+    so_does_one_with_a_forwarded_port,
+    a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_has,
 ]
 
 

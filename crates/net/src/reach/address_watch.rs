@@ -45,6 +45,8 @@ pub struct AddressWatch {
     was_judged: bool,
     /// Whether the machine has lost the address of `bound`, and no probe has reached it since.
     has_moved: bool,
+    /// Whether it has announced its last run's address with nobody to ask, and has met nobody since.
+    is_guess: bool,
     /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
     was_called: bool,
     /// Whether all who have answered the latest probes see it behind a router with another address. `None` until one has answered.
@@ -96,6 +98,7 @@ impl AddressWatch {
             witnesses: Vec::new(),
             was_judged: false,
             has_moved: false,
+            is_guess: false,
             was_called: false,
             is_seen_elsewhere: None,
             sees_outside_callers: false,
@@ -141,6 +144,19 @@ impl AddressWatch {
         self.probes.clear();
         (self.doubt, self.rest) = (Some(Doubt::InterfacesChanged), CALL_WAIT);
         self.has_moved |= !is_local(self.bound);
+    }
+
+    /// The announced address is only where the peer was dialed in its last run.
+    pub fn on_guessed(&mut self) {
+        self.on_interfaces_changed();
+        (self.is_guess, self.has_moved) = (true, true);
+    }
+
+    /// It has met a peer that can be asked to dial it.
+    pub fn on_met(&mut self) {
+        if std::mem::take(&mut self.is_guess) && !self.was_judged {
+            self.on_interfaces_changed();
+        }
     }
 
     /// What it announces, if that is a private address of its own machine, at which some node has reached it.

@@ -29,7 +29,7 @@ use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
 use libp2p::{Multiaddr, Swarm};
 use links::Links;
-pub use probe::{is_private_ip, probe};
+pub use probe::{is_heard, is_private_ip, probe};
 use rand::seq::IteratorRandom;
 use relay_protocol::{Contact, NodeId};
 pub use relayed_peer::RelayedPeer;
