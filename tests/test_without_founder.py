@@ -92,12 +92,28 @@ def a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_
     assert is_answered(world, world.internet.server(), invitation)
 
 
+def received_bytes(machine):
+    return int(machine.run("cat", "/proc/net/dev").split("up0:")[1].split()[0])
+
+
+def a_slow_link_carries_little_but_the_weights_however_many_peers_have_them(world):
+    model = write_wide_model(world.folder / "model", width=1024, inner=256)
+    founder, invitation = found(world, model)
+    for seeder in [world.type(founder.machine, f"serve {invitation} --model {model} --span 0") for _ in range(11)]:
+        seeder.latest("listening")
+    machine = world.internet.server()
+    peer = world.type(machine, f"serve {invitation} --cache-positions 1024 --blocks 1..3 --bandwidth 1")
+    until(lambda: peer.events("serving"), 300)
+    assert received_bytes(machine) < 1.5 * peer.latest("fetching")["total_bytes"]
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
     a_friend_who_relays_for_the_other_serves_again_after_a_restart,
     so_does_one_with_a_forwarded_port,
     a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_has,
+    a_slow_link_carries_little_but_the_weights_however_many_peers_have_them,
 ]
 
 

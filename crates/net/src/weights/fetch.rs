@@ -13,16 +13,14 @@ use relay_protocol::{Advert, Contact, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::pace::{Change, Pace, Period, SOURCES};
 use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
-use super::stream::{Ask, read_when_ready, send};
+use super::stream::{Ask, PATIENCE, read_while, send};
 use super::wanted::{OVERDUE, Wanted};
 use super::ways::{self, Ways};
 use crate::call::Call;
 use crate::{Client, FetchEvent, Identity, NetError, NodeOptions, peer_name};
-
-/// How many nodes are fetched from at once. Homes download several times faster than they upload.
-const SOURCES: usize = 4;
 
 /// Once all known nodes have been tried and no chunk comes, the swarm is surveyed again this often.
 const SURVEY_EVERY: Duration = Duration::from_secs(15);
@@ -188,16 +186,20 @@ impl Fetcher {
 
     /// Fetches until nothing is lacking, or every source has ended. Nodes are asked only once the web server has failed,
     /// if there is one. But whenever no chunk has come for a while, more are asked beside the slow sources,
-    /// and at last in their place.
+    /// and at last in their place, unless it is our own link that is slow.
     async fn round(&self, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
         let requests = if self.checkpoint().is_on_the_web() { PARALLEL_REQUESTS } else { 0 };
         let mut downloads: FuturesUnordered<_> = (0..requests).map(|_| self.download(wanted)).collect();
         let (mut untried, roster) = (VecDeque::<Contact>::new(), &Mutex::new(Roster::default()));
         let (mut survey, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut extra, mut surveyed) = (0, None::<Instant>);
-        let (mut checked, mut bytes) = (Instant::now(), lock(wanted).bytes);
+        let mut pace = Pace::new(self.node.bandwidth.as_ref().map(|_| self.node.link.down_mbit));
+        let (mut surveyed, mut checked) = (None::<Instant>, Instant::now());
+        let mut bytes = lock(wanted).bytes;
+        lock(wanted).carried_bytes = 0;
+        lock(wanted).is_link_full = false;
         while lock(wanted).lacking().next().is_some() {
-            let width = (extra + if downloads.is_empty() { SOURCES } else { 0 }).min(MOST_SOURCES);
+            let first = if downloads.is_empty() { SOURCES } else { 0 };
+            let width = (first + pace.extra()).min(MOST_SOURCES);
             if width > 0 && surveyed.is_none() {
                 surveyed = Some(Instant::now());
                 let mut parts: Vec<Part> = lock(wanted).lacking().map(|chunk| chunk.part).collect();
@@ -207,10 +209,9 @@ impl Fetcher {
             while calls.len() < width
                 && let Some(source) = untried.pop_front()
             {
-                let id = source.id;
-                if let Some(hang_up) = lock(roster).call(id, Instant::now()) {
+                if let Some(hang_up) = lock(roster).call(source.id, Instant::now()) {
                     calls.push(
-                        async move { self.fetch_from(source, wanted, roster, hang_up).await.map(|()| id) },
+                        async move { (self.fetch_from(&source, wanted, roster, hang_up).await, source) },
                     );
                 }
             }
@@ -223,15 +224,27 @@ impl Fetcher {
                     untried = sources?.into();
                     lock(roster).on_survey();
                 }
-                Some(ended) = calls.next() => lock(roster).on_ended(ended?),
+                Some((may_give_more, source)) = calls.next() => {
+                    lock(roster).on_ended(source.id);
+                    untried.extend(may_give_more?.then_some(source));
+                }
                 () = sleep(OVERDUE.saturating_sub(checked.elapsed())) => {
                     let before = std::mem::replace(&mut bytes, lock(wanted).bytes);
                     checked = Instant::now();
-                    if bytes == before {
-                        extra = (2 * extra + SOURCES).min(MOST_SOURCES);
-                        lock(roster).make_way_for(untried.len(), checked);
-                        surveyed.take_if(|at| untried.is_empty() && survey.is_empty() && at.elapsed() > SURVEY_EVERY);
+                    // A survey that is slow to end says nothing of the sources.
+                    if downloads.is_empty() && calls.is_empty() {
+                        continue;
                     }
+                    let carried = std::mem::take(&mut lock(wanted).carried_bytes);
+                    match pace.review(Period { bytes: carried, has_chunk: bytes != before, calls: calls.len() }) {
+                        Some(Change::Widen) => {
+                            lock(roster).make_way_for(untried.len(), checked);
+                            surveyed.take_if(|at| untried.is_empty() && survey.is_empty() && at.elapsed() > SURVEY_EVERY);
+                        }
+                        Some(Change::Narrow { kept }) => lock(roster).narrow(first + kept, first + pace.extra()),
+                        None => {}
+                    }
+                    lock(wanted).is_link_full = pace.is_full();
                 }
             }
         }
@@ -301,30 +314,42 @@ impl Fetcher {
     }
 
     /// Takes chunks from one node until it fails, has no more that are wanted, or is to make way for another.
-    /// Only our own disk's failing is an error.
+    /// Says whether it was only not needed. Only our own disk's failing is an error.
     async fn fetch_from(
         &self,
-        source: Contact,
+        source: &Contact,
         wanted: &Mutex<Wanted>,
         roster: &Mutex<Roster>,
         mut hang_up: HangUp,
-    ) -> Result<(), NetError> {
+    ) -> Result<bool, NetError> {
         let (mut pipeline, mut lacks) = (Pipeline::default(), Vec::new());
         let node = self.ways.of(&self.node);
         loop {
             let take = |_| lock(wanted).take(&lacks, Instant::now());
-            let mut more: Vec<Chunk> = (0..pipeline.room()).map_while(take).collect();
+            let is_surplus = || lock(roster).is_surplus(source.id);
+            let room = if is_surplus() { 0 } else { pipeline.room() };
+            let mut more: Vec<Chunk> = (0..room).map_while(take).collect();
             if more.is_empty() && pipeline.asked.is_empty() {
-                // The wait is shorter than the giver's patience, so the call stays open.
-                let Some(chunk) = next_chunk(wanted, &lacks).await else { return Ok(()) };
+                if is_surplus() {
+                    return Ok(true);
+                }
+                let idle_since = Instant::now();
+                let next = tokio::select! {
+                    next = next_chunk(wanted, &lacks) => next,
+                    _ = &mut hang_up => return Ok(is_surplus()),
+                };
+                let Some(chunk) = next else { return Ok(false) };
+                // The giver hangs up on one who asks nothing.
+                pipeline.call.take_if(|_| idle_since.elapsed() > PATIENCE / 2);
                 more.push(chunk);
             }
             pipeline.asked.extend(&more);
             let answer = tokio::select! {
-                answer = pipeline.exchange(more, &source, &node) => answer,
+                answer = pipeline.exchange(more, source, &node, wanted) => answer,
                 _ = &mut hang_up => Err(io::ErrorKind::TimedOut.into()),
             };
             let chunk = pipeline.asked.pop_front().expect("something was asked");
+            let is_outrun = answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted);
             let kept = match answer {
                 Ok(bytes) if bytes.is_empty() => {
                     lacks.push(chunk.part);
@@ -335,9 +360,12 @@ impl Fetcher {
                 Err(_) => false,
             };
             if !kept {
-                tracing::info!("{} failed to give a chunk of {}", peer_name(source.id), chunk.part);
+                let is_sound = is_outrun || is_surplus();
+                if !is_sound {
+                    tracing::info!("{} failed to give a chunk of {}", peer_name(source.id), chunk.part);
+                }
                 pipeline.asked.into_iter().chain([chunk]).for_each(|chunk| lock(wanted).give_back(chunk));
-                return Ok(());
+                return Ok(is_sound);
             }
             pipeline.arrivals.push_back(Instant::now());
             lock(roster).on_chunk(source.id, Instant::now());
@@ -412,6 +440,7 @@ impl Pipeline {
         more: Vec<Chunk>,
         source: &Contact,
         node: &NodeOptions,
+        wanted: &Mutex<Wanted>,
     ) -> io::Result<Vec<u8>> {
         let call = match &mut self.call {
             Some(call) => call,
@@ -420,7 +449,9 @@ impl Pipeline {
         for chunk in more {
             send(call.stream(), &Ask::Chunk(chunk)).await?;
         }
-        read_when_ready(call.stream(), CHUNK_BYTES).await
+        let chunk = self.asked[0];
+        read_while(call.stream(), CHUNK_BYTES, |piece, so_far| lock(wanted).on_piece(chunk, piece, so_far))
+            .await
     }
 }
 

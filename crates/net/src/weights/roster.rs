@@ -1,6 +1,6 @@
 //! The nodes that a fetch is calling, and which of them make way for others when none gives anything.
 //!
-//! Slow sources cannot be told from a slow link of our own, on which every call needs minutes for a chunk. So most
+//! Sources that trickle cannot be told from a very slow link of our own, on which every call needs minutes for a chunk. So most
 //! calls are left alone, and only the last few places are for trying one node after another.
 
 use std::time::Instant;
@@ -36,6 +36,8 @@ struct Called {
     since: Instant,
     /// Dropping it hangs up.
     line: Option<oneshot::Sender<()>>,
+    /// It is one too many, and is asked for no further chunks.
+    is_surplus: bool,
 }
 
 impl Roster {
@@ -43,7 +45,7 @@ impl Roster {
     pub fn call(&mut self, id: NodeId, now: Instant) -> Option<HangUp> {
         self.calls.iter().all(|called| called.id != id).then(|| {
             let (line, hang_up) = oneshot::channel();
-            self.calls.push(Called { id, since: now, line: Some(line) });
+            self.calls.push(Called { id, since: now, line: Some(line), is_surplus: false });
             hang_up
         })
     }
@@ -53,6 +55,16 @@ impl Roster {
             self.calls[index].since = now;
             self.calls[..=index].rotate_right(1);
         }
+    }
+
+    /// Hangs up on all but `kept` calls. Of those, all but `width` end once they have given what they were asked for.
+    pub fn narrow(&mut self, kept: usize, width: usize) {
+        self.calls.iter_mut().skip(kept).for_each(|called| called.line = None);
+        self.calls.iter_mut().skip(width).for_each(|called| called.is_surplus = true);
+    }
+
+    pub fn is_surplus(&self, id: NodeId) -> bool {
+        self.calls.iter().any(|called| called.id == id && called.is_surplus)
     }
 
     pub fn on_ended(&mut self, id: NodeId) {

@@ -55,16 +55,25 @@ pub async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
 
 pub async fn read(stream: &mut Stream, most_bytes: usize) -> io::Result<Vec<u8>> {
     let length = read_length(stream).await?;
-    read_bytes(stream, length as usize, most_bytes).await
+    read_bytes(stream, length as usize, most_bytes, |_, _| true).await
 }
 
 /// As [`read`], for an answer that may begin with [`NOT_YET`].
 pub async fn read_when_ready(stream: &mut Stream, most_bytes: usize) -> io::Result<Vec<u8>> {
+    read_while(stream, most_bytes, |_, _| true).await
+}
+
+/// The same, until `is_wanted` says no. That is told of each piece's bytes, and of all so far.
+pub async fn read_while(
+    stream: &mut Stream,
+    most_bytes: usize,
+    is_wanted: impl FnMut(usize, usize) -> bool,
+) -> io::Result<Vec<u8>> {
     let (began, mut length) = (Instant::now(), NOT_YET);
     while length == NOT_YET && began.elapsed() < LONGEST_WAIT {
         length = read_length(stream).await?;
     }
-    read_bytes(stream, length as usize, most_bytes).await
+    read_bytes(stream, length as usize, most_bytes, is_wanted).await
 }
 
 async fn read_length(stream: &mut Stream) -> io::Result<u32> {
@@ -73,13 +82,22 @@ async fn read_length(stream: &mut Stream) -> io::Result<u32> {
     Ok(u32::from_le_bytes(length))
 }
 
-async fn read_bytes(stream: &mut Stream, length: usize, most_bytes: usize) -> io::Result<Vec<u8>> {
+async fn read_bytes(
+    stream: &mut Stream,
+    length: usize,
+    most_bytes: usize,
+    mut is_wanted: impl FnMut(usize, usize) -> bool,
+) -> io::Result<Vec<u8>> {
     if length > most_bytes {
         return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{length} bytes are too many")));
     }
     let mut bytes = vec![0; length];
-    for piece in bytes.chunks_mut(PIECE_BYTES) {
+    for (index, piece) in bytes.chunks_mut(PIECE_BYTES).enumerate() {
         timeout(PATIENCE, stream.read_exact(piece)).await??;
+        let so_far = index * PIECE_BYTES + piece.len();
+        if !is_wanted(piece.len(), so_far) && so_far < length {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
     }
     Ok(bytes)
 }
