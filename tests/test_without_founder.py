@@ -2,6 +2,7 @@
 
 import pytest
 from harness import MODEL, reference, until
+from test_comebacks import all_complete
 from test_guests import write_wide_model
 from world import all_at_once
 
@@ -107,6 +108,16 @@ def a_slow_link_carries_little_but_the_weights_however_many_peers_have_them(worl
     assert received_bytes(machine) < 1.5 * peer.latest("fetching")["total_bytes"]
 
 
+def a_gateway_leaves_its_place_at_a_relay_to_a_holder(world):
+    founder = world.type(world.internet.server(), f"serve --invite --model {MODEL} --span 0 --guests 1")
+    invitation, user = founder.latest("invitation")["invitation"], world.internet.server()
+    gateway = world.type(world.internet.home(is_punchable=False), f"gateway --join {invitation} --http 127.0.0.1:0 --log relay_net::node=debug")
+    until(lambda: "outcome: Ok" in gateway.said())
+    serve(world, world.internet.home(is_punchable=False), f"{invitation} --blocks 0..8").latest("circuit")
+    assert is_answered(world, user, invitation)
+    assert all_complete(gateway.machine, [gateway.latest("ready")["http"]])
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
@@ -114,6 +125,7 @@ STORIES = [
     so_does_one_with_a_forwarded_port,
     a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_has,
     a_slow_link_carries_little_but_the_weights_however_many_peers_have_them,
+    a_gateway_leaves_its_place_at_a_relay_to_a_holder,
 ]
 
 

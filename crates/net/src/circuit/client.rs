@@ -35,6 +35,7 @@ pub fn client() -> (Transport, Client) {
         dialing: FxHashMap::default(),
         reserved: None,
         takes_detours: false,
+        gives_way: false,
         replies: FuturesUnordered::new(),
         actions: VecDeque::new(),
     };
@@ -65,6 +66,8 @@ pub struct Client {
     reserved: Option<ConnectionId>,
     /// Whether they are taken from any other too.
     pub takes_detours: bool,
+    /// Whether it leaves its place at a relay to any other peer, since it has nothing to give.
+    pub gives_way: bool,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     actions: VecDeque<ToSwarm<Reply, Command>>,
 }
@@ -75,9 +78,10 @@ impl Client {
         let (open, opened) = Command::open(HOP);
         self.actions.push_back(open.to(relay, connection));
         self.reserved = Some(connection);
+        let request = Hop::reserve(self.gives_way);
         let ask = async move {
             let mut lent = opened.await?;
-            send(&mut lent.stream, Hop::reserve()).await?;
+            send(&mut lent.stream, request).await?;
             agreed(receive::<Hop>(&mut lent.stream).await?.status)
         };
         self.replies.push(ask.map(move |outcome| Reply { connection, outcome }).boxed());

@@ -21,14 +21,17 @@ pub struct Hop {
     pub reservation: Option<Reservation>,
     #[prost(uint32, optional, tag = "5")]
     pub status: Option<u32>,
+    /// Our own field: the place is wanted only while no other peer needs it.
+    #[prost(bool, optional, tag = "100")]
+    pub gives_way: Option<bool>,
 }
 
 impl Hop {
     pub const RESERVE: u32 = 0;
     pub const CONNECT: u32 = 1;
 
-    pub fn reserve() -> Hop {
-        Hop { kind: Hop::RESERVE, ..Hop::default() }
+    pub fn reserve(gives_way: bool) -> Hop {
+        Hop { kind: Hop::RESERVE, gives_way: gives_way.then_some(true), ..Hop::default() }
     }
 
     pub fn connect(to: PeerId) -> Hop {

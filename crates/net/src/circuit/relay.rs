@@ -54,6 +54,7 @@ struct Guest {
     connection: ConnectionId,
     source: SourceIp,
     renewed: Instant,
+    gives_way: bool,
     /// Each of its circuits holds a clone.
     circuits: Arc<()>,
 }
@@ -76,28 +77,37 @@ impl Relay {
     }
 
     /// Gives `peer` a place, or renews the one that it has. Says whether there was room.
-    fn reserve(&mut self, peer: PeerId, connection: ConnectionId, source: SourceIp, now: Instant) -> bool {
+    fn reserve(
+        &mut self,
+        peer: PeerId,
+        connection: ConnectionId,
+        source: SourceIp,
+        gives_way: bool,
+        now: Instant,
+    ) -> bool {
         if !self.guests.contains_key(&peer) && self.guests.len() >= self.most_guests {
-            let Some(peer_id) = self.who_makes_way(source, now) else { return false };
+            let Some(peer_id) = self.who_makes_way(source, gives_way, now) else { return false };
             let connection = CloseConnection::One(self.guests.remove(&peer_id).expect("a guest").connection);
             self.actions.push_back(ToSwarm::CloseConnection { peer_id, connection });
         }
         let circuits = self.guests.remove(&peer).map(|guest| guest.circuits).unwrap_or_default();
-        self.guests.insert(peer, Guest { connection, source, renewed: now, circuits });
+        self.guests.insert(peer, Guest { connection, source, renewed: now, gives_way, circuits });
         self.actions.push_back(Command::KeepAlive.to(peer, connection));
         true
     }
 
     /// Many honest peers can share a router, so one address may have every place until another wants one. Only what
     /// it has beyond half of them is taken back, since a peer that loses its place loses its sessions.
-    fn who_makes_way(&self, newcomer: SourceIp, now: Instant) -> Option<PeerId> {
+    /// A guest that gives way has none to lose. It goes first, and takes no other's place.
+    fn who_makes_way(&self, newcomer: SourceIp, gives_way: bool, now: Instant) -> Option<PeerId> {
         let mut counts = FxHashMap::<SourceIp, usize>::default();
         self.guests.values().for_each(|guest| *counts.entry(guest.source).or_default() += 1);
         let fair = (self.most_guests / 2).max(counts.get(&newcomer).unwrap_or(&0) + 1);
         let expired = self.guests.iter().find(|(_, guest)| now - guest.renewed > RESERVATION_LASTS);
         let beyond = self.guests.iter().filter(|(_, guest)| counts[&guest.source] > fair);
         let least_used = || beyond.min_by_key(|(_, guest)| Arc::strong_count(&guest.circuits));
-        expired.or_else(least_used).map(|(&peer, _)| peer)
+        let displaced = || self.guests.iter().find(|(_, guest)| guest.gives_way).or_else(least_used);
+        expired.or_else(|| displaced().filter(|_| !gives_way)).map(|(&peer, _)| peer)
     }
 
     fn is_within_rate(&mut self, source: SourceIp, now: Instant) -> bool {
@@ -192,8 +202,13 @@ impl NetworkBehaviour for Relay {
                 let (connection, source) = (new.connection_id, source_of(new.endpoint.get_remote_address()));
                 self.sources.insert(connection, (new.peer_id, source));
                 if self.is_between_links {
-                    let guest =
-                        Guest { connection, source, renewed: Instant::now(), circuits: Arc::default() };
+                    let guest = Guest {
+                        connection,
+                        source,
+                        renewed: Instant::now(),
+                        gives_way: false,
+                        circuits: Arc::default(),
+                    };
                     self.guests.entry(new.peer_id).or_insert(guest);
                 }
             }
@@ -232,7 +247,9 @@ impl NetworkBehaviour for Relay {
                 Ok(to) => return self.connect(peer, to, caller),
                 Err(status) => Hop::answer(status),
             }
-        } else if !self.is_between_links && self.reserve(peer, connection, source, Instant::now()) {
+        } else if !self.is_between_links
+            && self.reserve(peer, connection, source, request.gives_way(), Instant::now())
+        {
             let expires_unix_s = unix_s() + RESERVATION_LASTS.as_secs();
             let reservation = Reservation { expires_unix_s, addresses: vec![self.address.to_vec()] };
             Hop { reservation: Some(reservation), ..Hop::answer(messages::OK) }
@@ -256,13 +273,23 @@ mod tests {
 
     fn admitted(relay: &mut Relay, source: SourceIp, now: Instant) -> usize {
         let connection = ConnectionId::new_unchecked(1);
-        (0..100).filter(|_| relay.reserve(PeerId::random(), connection, source, now)).count()
+        (0..100).filter(|_| relay.reserve(PeerId::random(), connection, source, false, now)).count()
     }
 
     #[test]
     fn one_address_may_have_every_place_until_another_wants_its_half() {
         let (mut relay, now) = (Relay::new(PeerId::random(), 16), Instant::now());
         assert_eq!([OFFICE, HOME, OFFICE].map(|source| admitted(&mut relay, source, now)), [16, 8, 0]);
+    }
+
+    #[test]
+    fn a_guest_that_gives_way_has_a_place_only_while_no_other_needs_it() {
+        let (mut relay, now) = (Relay::new(PeerId::random(), 4), Instant::now());
+        let mut admitted = |source, gives_way| {
+            let connection = ConnectionId::new_unchecked(1);
+            (0..100).filter(|_| relay.reserve(PeerId::random(), connection, source, gives_way, now)).count()
+        };
+        assert_eq!([admitted(OFFICE, true), admitted(OFFICE, false), admitted(HOME, true)], [4, 4, 0]);
     }
 
     #[test]

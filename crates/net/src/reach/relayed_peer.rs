@@ -39,6 +39,8 @@ pub struct RelayedPeer {
     pub reservation: Option<Reservation>,
     /// Where its own machine or network can dial it, if it was dialed there before it took a relay.
     pub home: Option<SocketAddr>,
+    /// Whether its owner is to be told that it has none.
+    pub needs_relay: bool,
     /// The share of activations that come through the relay. Until some have come, all are assumed to.
     relayed_share: f32,
     told: Option<Circuit>,
@@ -114,6 +116,7 @@ impl RelayedPeer {
         RelayedPeer {
             reservation: None,
             home: None,
+            needs_relay: true,
             relayed_share: 1.0,
             told: None,
             failed: VecDeque::new(),
@@ -125,7 +128,7 @@ impl RelayedPeer {
     pub fn poll(&mut self, now: Instant, own: PeerId, key: Option<SwarmKey>) -> Option<Due> {
         if self.reservation.as_ref().is_some_and(|reservation| reservation.round_trip.is_some()) {
             self.had_relay = Some(now);
-        } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() {
+        } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() && self.needs_relay {
             let from = if self.home.is_some() { " elsewhere" } else { "" };
             tracing::warn!(
                 "nobody{from} can reach this peer but over the links that it has: it cannot be dialed, and no peer that can has room \

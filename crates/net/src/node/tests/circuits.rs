@@ -81,7 +81,7 @@ async fn a_crowd_reaches_one_guest_at_the_first_attempt() {
 /// Asks for a reservation, and gives the status of the answer.
 async fn reserve(stranger: &mut Stranger) -> Option<u32> {
     let mut stream = stranger.open(HOP).await;
-    send(&mut stream, Hop::reserve()).await.unwrap();
+    send(&mut stream, Hop::reserve(false)).await.unwrap();
     receive::<Hop>(&mut stream).await.unwrap().status
 }
 
@@ -256,7 +256,7 @@ async fn an_answer_to_a_renewal_that_is_kept_waiting_is_given_up() {
         let mut stranger = Stranger::dial(&Identity::random(), &relay).await;
         assert_eq!(reserve(&mut stranger).await, Some(OK));
         let mut renewal = stranger.open_with_no_room(HOP).await;
-        send(&mut renewal, Hop::reserve()).await.unwrap();
+        send(&mut renewal, Hop::reserve(false)).await.unwrap();
         // Writing nothing is the only way to see a reset without reading, which would make room.
         while renewal.write(&[]).await.is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -358,7 +358,7 @@ async fn no_damaged_request_for_a_circuit_a_probe_or_the_dht_harms_a_relay() {
     let address = multiaddr(third_party().await.0).to_vec();
     let record = field(3, [field(1, vec![7; 32]), field(2, vec![7; 60])].concat());
     let requests = [
-        (HOP, Hop::reserve().encode_to_vec()),
+        (HOP, Hop::reserve(false).encode_to_vec()),
         (HOP, Hop::connect(peer_id(test_swarm.id(guest))).encode_to_vec()),
         // Its last bytes are the port that is dialed, and they are never damaged.
         (
