@@ -118,6 +118,16 @@ def a_gateway_leaves_its_place_at_a_relay_to_a_holder(world):
     assert all_complete(gateway.machine, [gateway.latest("ready")["http"]])
 
 
+def a_friend_with_a_forwarded_port_uses_his_own_peer(world):
+    _, invitation = found(world)
+    ben = world.internet.home(is_punchable=False, forwarded_port=4001)
+    peer = serve(world, ben, f"{invitation} --blocks 0..8 --listen 0.0.0.0:4001")
+    assert ben.public_ip in peer.latest("listening")["address"]
+    assert is_answered(world, ben, invitation)
+    gateway = world.type(ben, f"gateway --join {invitation} --http 127.0.0.1:0")
+    assert all_complete(ben, [gateway.latest("ready")["http"]])
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
@@ -126,6 +136,7 @@ STORIES = [
     a_friend_who_comes_back_alone_gives_up_an_address_that_her_router_no_longer_has,
     a_slow_link_carries_little_but_the_weights_however_many_peers_have_them,
     a_gateway_leaves_its_place_at_a_relay_to_a_holder,
+    a_friend_with_a_forwarded_port_uses_his_own_peer,
 ]
 
 

@@ -31,7 +31,7 @@ use libp2p::{Multiaddr, Swarm};
 use links::Links;
 pub use probe::{is_heard, is_private_ip, probe};
 use rand::seq::IteratorRandom;
-use relay_protocol::{Contact, NodeId};
+use relay_protocol::{Address, Contact, NodeId};
 pub use relayed_peer::RelayedPeer;
 use relayed_peer::{Due, Reservation};
 use rustc_hash::FxHashMap;
@@ -203,6 +203,19 @@ impl Reach {
         if !self.is_dialing(relayed_peer) && swarm.dial(dial).is_ok() {
             let is_likely = home.ip().is_loopback() || self.housemates.contains_key(&relay.id);
             self.home_dials.add(relayed_peer, connection, is_likely.then(|| relay.clone()));
+        }
+    }
+
+    /// Dials `node` on loopback, if it is a neighbour that is being dialed at an `address` beyond it. Not every router lets a machine
+    /// call its own outside address.
+    pub fn dial_neighbour(&mut self, swarm: &mut Swarm<Behaviour>, node: NodeId, address: &Address) {
+        let near = self.neighbours.iter().find(|it| it.id == node);
+        let Some(near) = near.and_then(|it| dialable(&it.address)) else { return };
+        let dial = dial(node, near);
+        let connection = dial.connection_id();
+        let is_outside = address.0.parse().is_ok_and(|at: SocketAddr| !at.ip().is_loopback());
+        if is_outside && !self.is_dialing(node) && swarm.dial(dial).is_ok() {
+            self.home_dials.add(node, connection, None);
         }
     }
 

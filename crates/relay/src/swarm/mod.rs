@@ -10,6 +10,7 @@ mod invitation;
 pub mod keys;
 pub mod member_list;
 mod memory;
+mod neighbours;
 mod pin;
 
 use std::future::ready;
@@ -25,7 +26,7 @@ use relay_model::{Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm,
 };
-use relay_protocol::Strategy;
+use relay_protocol::{NodeId, Strategy};
 
 pub use self::flags::{Invited, SwarmFlags, WAYS_IN, WayIn};
 pub use self::invitation::Invitation;
@@ -174,8 +175,15 @@ impl Swarm {
                     None
                 };
                 // Only in a private swarm are all members trusted.
-                let remembered = spare.iter().filter(|_| key.is_none()).map(|peer| peer.0.id).collect();
+                let mut remembered =
+                    Vec::from_iter(spare.iter().filter(|_| key.is_none()).map(|peer| peer.0.id));
                 join.extend(spare);
+                if fallback == Fallback::AnyPeer {
+                    let near = self.timed(neighbours::answering(memory, &join, key, &theirs)).await;
+                    let is_new = |id: &NodeId| join.iter().all(|node| node.0.id != *id);
+                    remembered.extend(near.iter().map(|peer| peer.0.id).filter(is_new));
+                    join.extend(near);
+                }
                 let model = match ours {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
