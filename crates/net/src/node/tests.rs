@@ -11,6 +11,7 @@ mod parting;
 mod recovery;
 mod silent;
 mod strangers;
+mod surplus;
 
 use std::future::poll_fn;
 use std::sync::Arc;

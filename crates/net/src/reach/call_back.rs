@@ -12,7 +12,9 @@ use libp2p::autonat::DEFAULT_PROTOCOL_NAME;
 use libp2p::core::transport::PortUse;
 use libp2p::core::{Endpoint, Multiaddr};
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
-use libp2p::swarm::{ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, THandlerOutEvent, ToSwarm};
+use libp2p::swarm::{
+    ConnectionDenied, ConnectionId, DialError, FromSwarm, NetworkBehaviour, THandlerOutEvent, ToSwarm,
+};
 use rustc_hash::FxHashMap;
 
 use crate::address::{multiaddr, socket_of, source_of};
@@ -124,6 +126,10 @@ impl NetworkBehaviour for CallBack {
                 self.callers.extend(socket.map(|socket| (new.connection_id, socket.ip())));
             }
             FromSwarm::ConnectionEstablished(new) => self.on_dialed(new.connection_id, REACHED),
+            // This node's own limit says nothing about the prober.
+            FromSwarm::DialFailure(failure) if matches!(failure.error, DialError::Denied { .. }) => {
+                self.on_dialed(failure.connection_id, REFUSED);
+            }
             FromSwarm::DialFailure(failure) => self.on_dialed(failure.connection_id, UNREACHED),
             FromSwarm::ConnectionClosed(closed) => drop(self.callers.remove(&closed.connection_id)),
             _ => {}
