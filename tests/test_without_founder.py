@@ -128,6 +128,21 @@ def a_friend_with_a_forwarded_port_uses_his_own_peer(world):
     assert all_complete(ben, [gateway.latest("ready")["http"]])
 
 
+def a_peer_joins_by_ipv4_if_the_name_has_both_versions_and_the_founder_announces_that(world):
+    ada, ben = world.internet.neighbours(2)
+    if "inet6" not in ada.run("ip", "address", "show", "lo"):
+        pytest.skip("the kernel has no IPv6")
+    for machine, ip in [(ada, "2001:db8::1"), (ben, "2001:db8::2")]:
+        machine.ip(f"address add {ip}/64 dev up0 nodad")
+    hosts = world.folder / "hosts"
+    hosts.write_text(f"2001:db8::1 ada.test\n{ada.public_ip} ada.test\n")
+    ben.prefix = [*ben.prefix, "unshare", "--mount", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh"]
+    world.type(ada, f"serve --model {MODEL} --span 0 --listen [::]:4001 --announce {ada.public_ip}:4001").latest("listening")
+    for _ in range(8):
+        peer = world.type(ben, "serve --join ada.test:4001 --span 0")
+        assert peer.latest("listening")["address"].startswith(f"/ip4/{ben.public_ip}/")
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
@@ -137,6 +152,7 @@ STORIES = [
     a_slow_link_carries_little_but_the_weights_however_many_peers_have_them,
     a_gateway_leaves_its_place_at_a_relay_to_a_holder,
     a_friend_with_a_forwarded_port_uses_his_own_peer,
+    a_peer_joins_by_ipv4_if_the_name_has_both_versions_and_the_founder_announces_that,
 ]
 
 

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -20,7 +21,18 @@ use crate::settings::DIAL_TIMEOUT;
 use crate::wire::{Frame, Hello, Inbox, Outbox, PROTOCOL};
 use crate::{About, JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey};
 
+/// Both versions of IP are dialed at once, so this is only for the difference between them.
+const WAIT_FOR_IPV4: Duration = Duration::from_secs(1);
+
 type Found = Result<(JoinAddress, ModelInfo), NetError>;
+
+/// A node that has answered.
+struct Greeted {
+    address: JoinAddress,
+    model: ModelInfo,
+    /// It was called by IPv6, and announces IPv4.
+    is_off_ipv4: bool,
+}
 
 /// The first node at `targets` to answer, and its model, which must be `ours` if that is given.
 ///
@@ -28,10 +40,23 @@ type Found = Result<(JoinAddress, ModelInfo), NetError>;
 pub async fn find_swarm(targets: &[JoinTarget], key: Option<SwarmKey>, ours: Option<&ModelInfo>) -> Found {
     let at_target = async |target: &JoinTarget| {
         let sockets = target.resolve().await?;
-        first_found(sockets.into_iter().map(|socket| introduce(target.id(), socket, key, ours)), targets)
-            .await
+        let attempts = sockets.into_iter().map(|socket| introduce(target.id(), socket, key, ours));
+        let mut attempts = FuturesUnordered::from_iter(attempts);
+        let mut found = first_found(&mut attempts, targets).await?;
+        // A peer is found out at the version of IP that it joins by, and the swarm's members may have only the one announced.
+        let by_ipv4 = async {
+            while found.is_off_ipv4
+                && let Some(other) = attempts.next().await
+            {
+                if let Some(other) = other.ok().filter(|other| !other.is_off_ipv4) {
+                    found = other;
+                }
+            }
+        };
+        let _ = timeout(WAIT_FOR_IPV4, by_ipv4).await;
+        Ok((found.address, found.model))
     };
-    first_found(targets.iter().map(at_target), targets).await
+    first_found(&mut FuturesUnordered::from_iter(targets.iter().map(at_target)), targets).await
 }
 
 /// The model of the first node at `join` to answer.
@@ -49,8 +74,11 @@ pub(crate) async fn check_swarm(options: &NodeOptions) -> Result<(), NetError> {
     find_swarm(&targets, options.key, Some(options.model.info())).await.map(drop)
 }
 
-async fn first_found(attempts: impl Iterator<Item: Future<Output = Found>>, targets: &[JoinTarget]) -> Found {
-    let (mut attempts, mut failure) = (FuturesUnordered::from_iter(attempts), unreachable(targets));
+async fn first_found<T>(
+    attempts: &mut FuturesUnordered<impl Future<Output = Result<T, NetError>>>,
+    targets: &[JoinTarget],
+) -> Result<T, NetError> {
+    let mut failure = unreachable(targets);
     while let Some(attempt) = attempts.next().await {
         match attempt {
             Ok(found) => return Ok(found),
@@ -67,7 +95,7 @@ async fn introduce(
     socket: SocketAddr,
     key: Option<SwarmKey>,
     ours: Option<&ModelInfo>,
-) -> Found {
+) -> Result<Greeted, NetError> {
     let dial = match id {
         Some(id) => DialOpts::peer_id(peer_id(id)).addresses(vec![multiaddr(socket)]).build(),
         None => DialOpts::unknown_peer_id().address(multiaddr(socket)).build(),
@@ -75,23 +103,28 @@ async fn introduce(
     let mut call = Call::dial(dial, PROTOCOL, key, None).await.map_err(|_| unreachable(&[socket]))?;
     let address = JoinAddress::new(call.node, socket);
     match (timeout(DIAL_TIMEOUT, ask_model(call.stream())).await, ours) {
-        (Ok(Ok(theirs)), Some(ours)) if theirs.id != ours.id => {
+        (Ok(Ok((theirs, _))), Some(ours)) if theirs.id != ours.id => {
             Err(NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name })
         }
-        (Ok(Ok(theirs)), _) => Ok((address, theirs)),
+        (Ok(Ok((model, listens))), _) => Ok(Greeted {
+            address,
+            model,
+            is_off_ipv4: socket.is_ipv6() && listens.is_some_and(|at| at.is_ipv4()),
+        }),
         (Ok(Err(_)), _) => Err(explain_refusal(&address, key).await),
         (Err(_), _) => Err(unreachable(&[socket])),
     }
 }
 
-async fn ask_model(stream: &mut Stream) -> io::Result<ModelInfo> {
+/// Its model, and the address that it announces.
+async fn ask_model(stream: &mut Stream) -> io::Result<(ModelInfo, Option<SocketAddr>)> {
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
     outbox.greet(&Hello { model: None, listens: None, caller_port: None, reads_coded: false })?;
     poll_fn(|cx| outbox.poll_write(cx, stream, None)).await?;
     match poll_fn(|cx| inbox.poll_frame(cx, stream, &mut [0; 256])).await? {
         Frame::Hello(hello) => {
             let model = hello.model.ok_or(io::ErrorKind::InvalidData)?;
-            Ok(ModelInfo { name: ModelInfo::printable_name(&model.name), ..model })
+            Ok((ModelInfo { name: ModelInfo::printable_name(&model.name), ..model }, hello.listens))
         }
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
