@@ -143,6 +143,10 @@ def a_peer_joins_by_ipv4_if_the_name_has_both_versions_and_the_founder_announces
         assert peer.latest("listening")["address"].startswith(f"/ip4/{ben.public_ip}/")
 
 
+def so_does_one_without_gossip(world):
+    restart_the_last_relay(world, world.internet.server(), "--no-gossip")
+
+
 STORIES = [
     a_peer_that_cannot_call_its_own_address_fetches_the_blocks_that_its_swarm_has_lost,
     with_no_relay_left_a_client_fetches_the_head_over_the_link_of_its_machine_s_peer,
@@ -153,6 +157,7 @@ STORIES = [
     a_gateway_leaves_its_place_at_a_relay_to_a_holder,
     a_friend_with_a_forwarded_port_uses_his_own_peer,
     a_peer_joins_by_ipv4_if_the_name_has_both_versions_and_the_founder_announces_that,
+    so_does_one_without_gossip,
 ]
 
 
