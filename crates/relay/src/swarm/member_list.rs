@@ -2,7 +2,7 @@
 //!
 //! Both are lines of text that end with a check. Of a damaged file, all lines that can be read still count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -15,6 +15,7 @@ use relay_net::{JoinAddress, JoinTarget, MemberName, Members, NetError, Removal,
 use tokio::task::spawn_blocking;
 
 use super::pin::key_hash;
+use crate::failure::BadInput;
 
 /// How often a running command compares its files with what it knows.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -24,11 +25,21 @@ static IN_USE: Mutex<Vec<MemberFiles>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 pub struct MemberList {
-    /// When each was last invited, in milliseconds since 1970. Only the founder's list has them.
-    pub invited: BTreeMap<MemberName, u64>,
+    /// The last invitation of each. Only the founder's list has them.
+    pub invited: BTreeMap<MemberName, Invited>,
     pub removals: Vec<Removal>,
+    /// Another copy of the founder's folder has removed these, and may have invited them again.
+    pub in_doubt: BTreeSet<MemberName>,
     /// It was written anew after a loss, and the swarm has yet to fill it in.
     pub may_lack_removals: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Invited {
+    /// When it was made, in milliseconds since 1970. It is only shown.
+    pub made_ms: u64,
+    /// As in [`Pass::follows_ms`](relay_net::Pass::follows_ms).
+    pub follows_ms: u64,
 }
 
 impl MemberList {
@@ -37,28 +48,49 @@ impl MemberList {
         key_file.with_file_name(format!("members-{}", key_hash(key)))
     }
 
-    /// It also says whether the file is there and whole.
-    pub fn read(file: &Path) -> (MemberList, bool) {
+    /// It also says whether the file is there and whole. One that cannot be read is not lost, and may have removals.
+    pub fn read(file: &Path) -> Result<(MemberList, bool), BadInput> {
         // A pipe would be waited for.
-        let bytes = file.is_file().then(|| fs::read(file).ok()).flatten().unwrap_or_default();
+        let bytes = file.is_file().then(|| fs::read(file)).transpose().map_err(|error| {
+            BadInput(format!(
+                "cannot read {}, which says who has been removed: {error}; give it to the user who runs this command",
+                file.display()
+            ))
+        })?;
+        let bytes = bytes.unwrap_or_default();
         let mut list = MemberList::default();
         for line in String::from_utf8_lossy(&bytes).lines() {
             match Vec::from_iter(line.split(' '))[..] {
-                ["invited", name, ms] => list.invited.extend(name.parse().ok().zip(ms.parse().ok())),
+                ["invited", name, made, follows] => {
+                    if let (Ok(name), Ok(made_ms), Ok(follows_ms)) =
+                        (name.parse(), made.parse(), follows.parse())
+                    {
+                        list.invited.insert(name, Invited { made_ms, follows_ms });
+                    }
+                }
                 ["removed", _, digits] => {
                     let bytes = HEXLOWER.decode(digits.as_bytes()).unwrap_or_default();
                     list.removals.extend(postcard::from_bytes::<Removal>(&bytes));
                 }
+                ["doubt", name] => list.in_doubt.extend(name.parse()),
                 ["incomplete"] => list.may_lack_removals = true,
                 _ => {}
             }
         }
         let is_whole = list.text().as_bytes() == bytes;
-        (list, is_whole)
+        Ok((list, is_whole))
     }
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
-        relay_disk::update(file, self.text().as_bytes(), Readers::Owner)
+        relay_disk::update(file, self.text().as_bytes(), Readers::Keeper)
+    }
+
+    /// Takes in all the `removals` that are known. One that a whole list lacks shows that the list is outdated for that name.
+    pub fn catch_up(&mut self, removals: Vec<Removal>, is_whole: bool) {
+        let news =
+            removals.iter().filter(|removal| is_whole && self.removal_of(&removal.name) != Some(removal));
+        self.in_doubt.extend(Vec::from_iter(news.map(|removal| removal.name.clone())));
+        self.removals = removals;
     }
 
     pub fn removal_of(&self, name: &MemberName) -> Option<&Removal> {
@@ -68,7 +100,7 @@ impl MemberList {
     pub fn is_member(&self, name: &MemberName) -> bool {
         self.invited
             .get(name)
-            .is_some_and(|&ms| self.removal_of(name).is_none_or(|removal| !removal.voids(ms)))
+            .is_some_and(|it| self.removal_of(name).is_none_or(|removal| !removal.voids(it.follows_ms)))
     }
 
     /// A line that is damaged fails its signature.
@@ -78,8 +110,11 @@ impl MemberList {
 
     fn text(&self) -> String {
         let mut text = String::from(if self.may_lack_removals { "incomplete\n" } else { "" });
-        for (name, ms) in &self.invited {
-            let _ = writeln!(text, "invited {name} {ms}");
+        for (name, Invited { made_ms, follows_ms }) in &self.invited {
+            let _ = writeln!(text, "invited {name} {made_ms} {follows_ms}");
+        }
+        for name in &self.in_doubt {
+            let _ = writeln!(text, "doubt {name}");
         }
         for removal in &self.removals {
             let bytes = postcard::to_stdvec(removal).expect("it is plain data");
@@ -111,30 +146,28 @@ impl MemberFiles {
     }
 
     /// Learns of removals from the files and from these nodes. Only the founder's list, if it is whole, needs nobody's word.
-    pub async fn catch_up(&self, named: &[JoinTarget], remembered: &[JoinAddress]) -> Result<(), NetError> {
+    pub async fn catch_up(&self, named: &[JoinTarget], remembered: &[JoinAddress]) -> anyhow::Result<()> {
+        let founder_s = self.founder_s.as_deref().map(MemberList::read).transpose()?;
+        for copy in &self.copies {
+            MemberList::read(copy)?;
+        }
         self.merge();
         IN_USE.lock().expect("no holder of the lock panics").push(self.clone());
-        if self
-            .founder_s
-            .as_deref()
-            .map(MemberList::read)
-            .is_some_and(|(list, is_whole)| is_whole && !list.may_lack_removals)
-        {
+        if founder_s.is_some_and(|(list, is_whole)| is_whole && !list.may_lack_removals) {
             self.members.assume_current();
         }
         self.members.catch_up(named, remembered).await;
         self.merge();
-        self.members.check_own_pass()
+        Ok(self.members.check_own_pass()?)
     }
 
     /// A copy that cannot be written is no reason to stop, since no node relies on its copy alone.
     pub fn merge(&self) {
-        self.founder_s
-            .iter()
-            .chain(&self.copies)
-            .for_each(|file| MemberList::read(file).0.teach(self.members));
+        let learn = |file: &Path| MemberList::read(file).map(|(list, _)| list.teach(self.members));
+        let _ = self.founder_s.as_deref().map(learn);
+        let readable = Vec::from_iter(self.copies.iter().filter(|file| learn(file).is_ok()));
         let list = MemberList { removals: self.members.removals(), ..MemberList::default() };
-        for file in self.copies.iter().filter(|_| !list.removals.is_empty()) {
+        for file in readable.into_iter().filter(|_| !list.removals.is_empty()) {
             let _ = file.parent().map(|folder| relay_disk::create_folder(folder, Readers::Owner));
             let _ = (!relay_disk::holds(file, list.text().as_bytes())).then(|| list.write(file));
         }
