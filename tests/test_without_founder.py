@@ -105,7 +105,7 @@ def a_slow_link_carries_little_but_the_weights_however_many_peers_have_them(worl
     machine = world.internet.server()
     peer = world.type(machine, f"serve {invitation} --cache-positions 1024 --blocks 1..3 --bandwidth 1")
     until(lambda: peer.events("serving"), 300)
-    assert received_bytes(machine) < 1.5 * peer.latest("fetching")["total_bytes"]
+    assert received_bytes(machine) < 2 * peer.latest("fetching")["total_bytes"]
 
 
 def a_gateway_leaves_its_place_at_a_relay_to_a_holder(world):

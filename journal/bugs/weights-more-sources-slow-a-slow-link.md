@@ -10,6 +10,7 @@
 
 **Fix.** A fetch counts bytes, and keeps added sources only if more then come (`weights/pace.rs`). Otherwise, or at the limit of `--bandwidth`, its link is full: it goes back to fewer sources, and no chunk comes twice. A call also ends once its chunk has come from another.
 A fixed rate above which no source is added was rejected: 64 sources that drip give as much as a link of 1 Mbit/s. Keeping parts of chunks would need a new request on the wire, and a part cannot be checked.
+With 40 sources, 11 MB now take 111 to 123 s under `--bandwidth 1`, against 92 s from one source. On a link of 4 Mbit/s, 31.5 MB take 81 s against 77 s, and on one of 1 Mbit/s, 7.4 MB take 104 s against 70 s.
 
 **Test.** `a_slow_link_carries_little_but_the_weights_however_many_peers_have_them` in `tests/test_without_founder.py`, and those in `crates/net/src/weights/pace.rs`.
 
