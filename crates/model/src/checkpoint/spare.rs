@@ -2,6 +2,8 @@
 //!
 //! A part is locked before another node is asked to prove that it has it, and no proof is given from a locked part. So of
 //! any nodes that delete a part, the last to lock it had its proof from a node that keeps it.
+//!
+//! A name shows nothing. A file is given up only if the manifest's hashes show weights in it, or if we have begun it.
 
 use super::{Checkpoint, Chunk, Origin, part_lock};
 use crate::Part;
@@ -58,15 +60,41 @@ impl Checkpoint {
     pub fn fetched_parts(&self) -> Vec<Part> {
         let Some(store) = self.store_or_copies() else { return Vec::new() };
         let mut parts = Vec::from_iter(self.manifest.parts().filter(|&part| self.has_begun(part)));
-        parts
-            .sort_by_cached_key(|&part| fs::metadata(store.path(part)).and_then(|file| file.modified()).ok());
+        parts.sort_by_cached_key(|&part| {
+            fs::metadata(store.path(part)).and_then(|file| relay_clock::file_date(&file)).ok()
+        });
         parts
     }
 
     /// `None` if some process has reserved the part, or it is not in the store.
     pub fn lock_spare(&self, part: Part) -> Option<SparePart> {
-        let path = self.store_or_copies()?.path(part);
+        let path = self.store_or_copies().filter(|_| self.is_ours(part))?.path(part);
         Some(SparePart { chunks: self.manifest.chunks(part), file: part_lock::exclusive(&path).ok()?, path })
+    }
+
+    /// What [`delete_stored`](Self::delete_stored) would take from [`others_bytes`](Self::others_bytes).
+    pub fn spare_bytes(&self) -> u64 {
+        let spares = self.manifest.parts().filter_map(|part| self.lock_spare(part));
+        spares.filter_map(|spare| Some(spare.file.metadata().ok()?.len() + 1)).sum()
+    }
+
+    /// Deletes all parts that no process needs, whether or not they are the last copy. Says how many have gone, and how many are left.
+    pub fn delete_stored(&self) -> (usize, usize) {
+        let delete = |&part: &Part| self.lock_spare(part).is_some_and(|spare| spare.delete().is_ok());
+        let deleted = self.manifest.parts().filter(delete).count();
+        let _only_if_empty = self.store_or_copies().map(|store| fs::remove_dir(store.folder()));
+        (deleted, self.manifest.parts().filter(|&part| self.is_ours(part)).count())
+    }
+
+    /// Whether the file in the place of `part` is one that a fetch or a copy has left.
+    fn is_ours(&self, part: Part) -> bool {
+        let Some(store) = self.store_or_copies() else { return false };
+        let Ok(file) = fs::symlink_metadata(store.path(part)) else { return false };
+        let has_weights =
+            || self.manifest.chunks(part).into_iter().any(|it| self.read_stored(store, it).is_some());
+        file.is_file()
+            && file.len() <= self.manifest.part(part).bytes
+            && (file.len() == self.claimed_bytes(part) || store.is_torn(part) || has_weights())
     }
 
     /// As [`read_chunk`](Self::read_chunk), but only from a copy that would outlast a power cut, and is neither deleted nor about to be.
@@ -84,6 +112,27 @@ impl Checkpoint {
     pub fn has_original(&self, part: Part) -> bool {
         self.origin.get().is_some_and(|origin| origin.is_in_place(part))
             && self.unreadable(part, |chunk, bytes| self.read_from_own_files(chunk, bytes)).is_empty()
+    }
+
+    /// Whether its proofs of `part` come from the model's own files, on this machine or on the web.
+    pub fn reads_original(&self, part: Part) -> bool {
+        let first = Chunk { part, index: 0 };
+        self.chunk_bytes(first).is_some()
+            && (self.read_original(first).is_some() || self.is_on_the_web() && !self.has_begun(part))
+    }
+
+    /// Tells its copy of `part` from any other. It is the same for all processes that read the same files.
+    pub fn place_of(&self, part: Part) -> String {
+        let own = self.origin.get().filter(|_| self.reads_original(part)).map(|origin| origin.path.as_path());
+        let path = own.or(self.store_or_copies().map(|store| store.folder())).unwrap_or("".as_ref());
+        let machine = relay_clock::Uptime::now().and_then(|now| now.boot.lines().next().map(String::from));
+        // A container has a shared folder under another name.
+        #[cfg(unix)]
+        if let Ok(file) = fs::metadata(path) {
+            use std::os::unix::fs::MetadataExt;
+            return format!("{machine:?} {} {}", file.dev(), file.ino());
+        }
+        format!("{machine:?} {}", path.canonicalize().unwrap_or(path.into()).display())
     }
 
     fn read_original(&self, chunk: Chunk) -> Option<Vec<u8>> {

@@ -13,6 +13,7 @@ use relay_protocol::{Advert, Contact, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::copies::Sightings;
 use super::pace::{Change, Pace, Period, SOURCES};
 use super::room::{Room, make_room};
 use super::roster::{HangUp, MOST_SOURCES, Roster};
@@ -72,6 +73,7 @@ pub struct Fetcher {
     ways: Ways,
     /// Set while it fetches a span, for which other parts may make way. Whoever makes room holds the lock.
     making_room_for: Option<Arc<tokio::sync::Mutex<Span>>>,
+    seen: Sightings,
 }
 
 /// The requests under way to one node, which answers them in order.
@@ -88,7 +90,12 @@ impl Fetcher {
     pub fn new(options: &NodeOptions, ways: Option<Ways>) -> Option<Fetcher> {
         let checkpoint = options.model.checkpoint()?;
         let node = checkpoint.takes_chunks().then(|| options.clone())?;
-        Some(Fetcher { node, ways: ways.unwrap_or_default(), making_room_for: None })
+        Some(Fetcher {
+            node,
+            ways: ways.unwrap_or_default(),
+            making_room_for: None,
+            seen: Sightings::default(),
+        })
     }
 
     /// Ends once all that a holder of `span` needs is on disk, undamaged and synced. If the disk fills up, other parts make way,
@@ -125,7 +132,7 @@ impl Fetcher {
         let mut others = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
         others.retain(|part| !needed.contains(part));
         let sources = if others.is_empty() { Vec::new() } else { self.sources(others.clone()).await? };
-        make_room(&self.ways.of(&self.node), others, sources).await.map_err(|_| NetError::Stopped)
+        make_room(&self.ways.of(&self.node), others, sources, &self.seen).await.map_err(|_| NetError::Stopped)
     }
 
     async fn sync(&self, parts: Vec<Part>, fetched_bytes: u64) -> Result<(), NetError> {
@@ -141,6 +148,11 @@ impl Fetcher {
 
     /// Older copies make way, if the user's files still have them. A peer can serve without copies, so it waits for no other node's proof.
     async fn copy(&self, span: Span, parts: Vec<Part>) -> Result<(), NetError> {
+        if self.off_thread(|fetcher| fetcher.checkpoint().is_over_disk_limit()).await? {
+            // The limit is lower than when they were made.
+            let parts = parts.clone();
+            self.off_thread(move |fetcher| fetcher.checkpoint().undo_copy(&[], &parts)).await?;
+        }
         let present = self.off_thread(|fetcher| fetcher.checkpoint().fetched_parts()).await?;
         let (old, new): (Vec<Part>, Vec<Part>) = parts.iter().partition(|part| present.contains(part));
         let others = Vec::from_iter(present.into_iter().filter(|part| !parts.contains(part)));
@@ -153,7 +165,10 @@ impl Fetcher {
                 continue;
             };
             if !is_full(&error)
-                || !matches!(make_room(&self.node, others.clone(), Vec::new()).await, Ok(Room::Made))
+                || !matches!(
+                    make_room(&self.node, others.clone(), Vec::new(), &self.seen).await,
+                    Ok(Room::Made)
+                )
             {
                 break error;
             }
@@ -403,7 +418,10 @@ impl Fetcher {
             };
             match self.make_room_for(*span).await? {
                 Room::Made => sleep(READERS_GRACE).await,
-                Room::Lacking { kept } => return Err(NetError::NoRoom { span: *span, kept, source }),
+                Room::Lacking { kept } => {
+                    let others_bytes = self.off_thread(|fetcher| fetcher.checkpoint().others_bytes()).await?;
+                    return Err(NetError::NoRoom { span: *span, kept, others_bytes, source });
+                }
             }
         }
     }

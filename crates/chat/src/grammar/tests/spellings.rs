@@ -184,12 +184,44 @@ fn a_list_in_tags_may_quote_the_closing_tag_under_any_key() {
 }
 
 #[test]
-fn blank_space_and_early_keys_have_an_end() {
+fn blank_space_has_an_end_and_so_have_early_keys_once_the_model_was_overruled() {
     let (qwen, request) = (qwen3(), as_format(&json!({"required": ["a"]})));
     for (filler, most) in [("\n", 2), (" ", 32), ("\"b\":1,", 4)] {
-        let is_allowed =
-            |count| qwen.read(&request, &format!(" {{{}\"a\":1}}", filler.repeat(count))).is_some();
+        let is_allowed = |count| {
+            let (mut grammar, format) =
+                qwen.compile(&request).map(|(it, format)| (it.unwrap(), format)).unwrap();
+            grammar.rule(b'x'.into(), &mut grammar.clone().allowed(256).unwrap()).unwrap();
+            qwen.read_under(Some(grammar), &format, &format!(" {{{}\"a\":1}}", filler.repeat(count)))
+                .is_some()
+        };
         assert!(is_allowed(most) && !is_allowed(most + 1), "{filler:?}");
+    }
+}
+
+#[test]
+fn any_number_of_keys_may_come_before_a_required_one() {
+    let schema = json!({"required": ["key"], "properties": {"key": {"type": "null"}}, "additionalProperties": {"type": "integer"}});
+    let keys = Vec::from_iter((0..40).map(|index| format!("key-{index}")));
+    let value =
+        Value::from_iter(keys.iter().map(|key| (key.as_str(), json!(1))).chain([("key", Value::Null)]));
+    let in_tags = String::from_iter(
+        value
+            .as_object()
+            .unwrap()
+            .iter()
+            .map(|(key, it)| format!("<arg_key>{key}</arg_key>\n<arg_value>{it}</arg_value>\n")),
+    );
+    for (family, call) in [
+        (llama3(), format!(r#"{{"name": "f", "parameters": {value:#}}}"#)),
+        (glm(), format!("<tool_call>f\n{in_tags}</tool_call>")),
+    ] {
+        let read = |call: &str| {
+            let (grammar, format) = family.compile(&as_tool(true)(&schema)).unwrap();
+            family.read_under(grammar, &format, call).map(parsed)
+        };
+        assert_eq!(read(&call), called("", "", &[("f", value.clone())]));
+        assert_eq!(read(&call.replace("key-39", "key")), None);
+        assert_eq!(read(&call.replace("null", "1")), None);
     }
 }
 
@@ -210,5 +242,46 @@ fn a_keyword_that_cannot_be_enforced_leaves_the_others_in_force() {
         let call =
             |mode| llama.read(&request, &format!(r#"{{"name": "f", "parameters": {{"mode": "{mode}"}}}}"#));
         assert!(call("read").is_some() && call("erase").is_none(), "{other}");
+    }
+}
+
+#[test]
+fn a_list_as_python_writes_it_has_python_s_escapes() {
+    let argument = "'<parameter=' + k + '>\n' + v | string + '\n</parameter>\n'";
+    let family =
+        in_tags("'<tool_call>\n<function=' + f.name + '>\n'", argument, "'</function>\n</tool_call>'", "");
+    // Python's `repr` of the value.
+    let (value, written) = (
+        json!(["\x1b[0m\u{a0}", "it's\0", "\\x41\u{e0001}"]),
+        r#"['\x1b[0m\xa0', "it's\x00", '\\x41\U000e0001']"#,
+    );
+    let call = format!(
+        "<tool_call>\n<function=f>\n<parameter=a>\n{written}\n</parameter>\n</function>\n</tool_call>"
+    );
+    for (items, is_valid) in [
+        (json!({"type": "string"}), true),
+        (json!({"maxLength": 5}), true),
+        (json!({"enum": value}), true),
+        (json!({"maxLength": 4}), false),
+        (json!({"pattern": "^[^\\x1b]*$"}), false),
+    ] {
+        let request = as_tool(true)(&json!({"properties": {"a": {"type": "array", "items": items}}}));
+        assert_eq!(
+            family.read(&request, &call),
+            called("", "", &[("f", json!({"a": value}))]).filter(|_| is_valid),
+            "{items}"
+        );
+    }
+}
+
+#[test]
+fn no_other_letter_passes_for_a_delete() {
+    for schema in [json!({"const": "a\x7F"}), json!({"pattern": "^a[\x7F]$", "maxLength": 2})] {
+        let is_allowed = |text| qwen3().read(&as_format(&schema), text).is_some();
+        assert_eq!(
+            ["\"a\x7F\"", r#""a\u007f""#, "\"a\u{FDD0}\""].map(is_allowed),
+            [true, true, false],
+            "{schema}"
+        );
     }
 }
