@@ -195,3 +195,15 @@ def test_a_full_disk_loses_nothing_and_deleting_makes_room_on_it(quick, small_di
     for response in [first, other]:
         gateway.openai.responses.delete(response.id)
     assert conversation_of(gateway, second) == whole and say(gateway, text(4, 40_000), second).store
+
+
+def test_second_copies_that_are_added_later_leave_room_for_new_responses(quick, small_disk):
+    gateway = quick.gateway()
+    first = say(gateway, text(1, 150_000))
+    gateway.kill()
+    for copy in list(small_disk.rglob("*.copy")):
+        copy.unlink()
+    fill(small_disk, but=81_920)
+    gateway = quick.gateway()
+    until(lambda: "no second copy yet" in gateway.stderr())
+    assert gateway.openai.responses.retrieve(first.id) == first and say(gateway, text(2, 5000)).store

@@ -95,6 +95,10 @@ impl Chunks {
         self.files().filter_map(|path| Name::of_file(&path)).collect()
     }
 
+    pub fn lacks_a_copy(&self, name: Name) -> bool {
+        self.paths(name).iter().any(|path| !path.exists())
+    }
+
     /// Those of `names` that have just one sound copy.
     pub fn frail(&self, names: impl IntoIterator<Item = Name>) -> Unsaved {
         let only_copy = |name| match self.paths(name).map(|path| read_copy(&path, name)) {

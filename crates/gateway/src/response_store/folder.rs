@@ -112,6 +112,9 @@ impl Folder {
         if relay_disk::holds(&second, line.as_bytes()) {
             return Ok(());
         }
+        if !second.exists() {
+            copies::check_spare_room(&self.path)?;
+        }
         let _no_sweep = self.lock_out_sweeps()?;
         relay_disk::create_folder(&self.chunks(key.owner).0, Readers::Owner)?;
         relay_disk::replace(&second, line.as_bytes(), Readers::Owner)
@@ -119,15 +122,22 @@ impl Folder {
 
     /// Gives each of an owner's chunks that has one sound copy another.
     pub fn mend_chunks(&self, owner: Owner) -> io::Result<()> {
-        let chunks = self.chunks(owner);
+        let (chunks, mut room) = (self.chunks(owner), Ok(()));
         for names in Vec::from_iter(chunks.names()).chunks(MENDED_AT_ONCE) {
+            // To replace a damaged copy takes no more room.
+            let mut names = names.to_vec();
+            if let Err(error) = copies::check_spare_room(&self.path)
+                && names.extract_if(.., |name| chunks.lacks_a_copy(*name)).count() > 0
+            {
+                room = Err(error);
+            }
             if chunks.frail(names.iter().copied()).count() > 0 {
                 // They are read again, so that none comes back that a sweep has just removed.
                 let _no_sweep = self.lock_out_sweeps()?;
                 chunks.save(&chunks.frail(names.iter().copied()))?;
             }
         }
-        Ok(())
+        room
     }
 
     /// Replaces a file that is damaged, or an earlier release's. One rename does it, and the file keeps its name and date, and so its age.
