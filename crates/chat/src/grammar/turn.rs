@@ -6,6 +6,9 @@ use crate::{AnswerFormat, Chat};
 
 pub const TEXT: &str = "TEXT: /(?s:.*)/\n";
 
+/// Text that does not end by opening a quotation. A marker in one is only mentioned.
+const UNQUOTED: &str = r#"/(?s:.*)([^`"']|[^\s(][`"'])/"#;
+
 /// What may follow the thoughts.
 pub struct Ending {
     /// Whether the answer is the rule `json`, and not free text.
@@ -116,7 +119,7 @@ fn body_rules(
         (None, Some(marker)) => {
             let (marker, rest) =
                 (markup.any_of(&calls.markers()), markup.literal(&calls.open[marker.len()..]));
-            format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
+            format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: {UNQUOTED}? {marker}\n")
         }
         (_, None) => {
             let [before, after] = calls.around_bare_name().map(|it| markup.any_of(&it));

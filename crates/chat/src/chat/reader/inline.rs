@@ -14,8 +14,8 @@ pub enum InlineReader {
     BeforeText,
     /// All the text so far may be calls in Python's syntax.
     FirstText,
-    /// A call may yet begin.
-    Text,
+    /// A call may yet begin. The text so far ends with these letters.
+    Text([char; 2]),
     /// Bare calls may yet end the turn. They would begin with one of these.
     Words(Vec<String>),
     /// No call can begin any more.
@@ -24,6 +24,9 @@ pub enum InlineReader {
 }
 
 impl InlineReader {
+    /// At the start of the text.
+    pub const TEXT: InlineReader = InlineReader::Text([' '; 2]);
+
     pub fn new(format: &AnswerFormat) -> InlineReader {
         match format.start {
             _ if !format.begun_json.is_empty() => InlineReader::OnlyText,
@@ -56,8 +59,8 @@ impl InlineReader {
                 Self::after_thoughts(format, tags.close(), unread, &mut parts.thoughts)?
             }
             (Self::BeforeText, _) => unread.skip_line_breaks().map(|()| Self::FirstText)?,
-            (Self::FirstText, _) => (!may_be_python(format, unread)).then_some(Self::Text)?,
-            (Self::Text, _) => Self::after_text(format, unread, parts)?,
+            (Self::FirstText, _) => (!may_be_python(format, unread)).then_some(Self::TEXT)?,
+            (Self::Text(last), _) => Self::after_text(format, last, unread, parts)?,
             (Self::Words(heads), _) => {
                 unread.move_short_of(&Vec::from_iter(heads.iter().map(String::as_str)), &mut parts.text);
                 return None;
@@ -103,11 +106,24 @@ impl InlineReader {
         unread.skip(&[close]).map(|_| Self::BeforeText)
     }
 
-    fn after_text(format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<InlineReader> {
+    fn after_text(
+        format: &AnswerFormat,
+        last: &mut [char; 2],
+        unread: &mut Unread,
+        parts: &mut Parts,
+    ) -> Option<InlineReader> {
         let Some(calls) = &format.calls else { return Some(Self::OnlyText) };
         let is_call = match calls.marker() {
             Some(_) if format.has_free_text => {
-                unread.move_until_blank_and(&calls.markers(), &mut parts.text).map(|()| true)?
+                let (markers, given) = (calls.markers(), parts.text.len());
+                unread.move_short_of(&markers, &mut parts.text);
+                parts.text[given..].chars().for_each(|letter| *last = [last[1], letter]);
+                let opens_quotation = (last[0].is_whitespace() || last[0] == '(') && "`\"'".contains(last[1]);
+                if opens_quotation && let Some(index) = unread.skip(&markers) {
+                    parts.text += markers[index];
+                    return Some(Self::Text(['>'; 2]));
+                }
+                unread.move_until_blank_and(&markers, &mut parts.text).map(|()| true)?
             }
             Some(_) => unread.is_at(&calls.markers())?,
             None => return Self::after_bare_head(format, calls, unread, parts),

@@ -63,7 +63,7 @@ fn first_calls<'t>(text: &'t str, format: &AnswerFormat) -> Option<(Parts, &'t s
     let calls = format.calls.as_ref()?;
     let mut reader = match calls.marker() {
         Some(_) => InlineReader::Calls(CallReader::default()),
-        None => InlineReader::Text,
+        None => InlineReader::TEXT,
     };
     let (mut unread, mut read) = (Unread::default(), Parts::default());
     unread.push(text);

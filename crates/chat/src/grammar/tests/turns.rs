@@ -268,3 +268,16 @@ fn a_call_within_a_sentence_or_a_code_block_is_an_example_and_keeps_no_other_bac
         assert_eq!(family.read(&with_city(), &plan).unwrap().2, []);
     }
 }
+
+#[test]
+fn a_marker_that_opens_a_quotation_begins_no_call() {
+    let qwen = qwen3();
+    for text in ["Use `<tool_call>` tags.", "\"<tool_call>\" is one ('<tool_call>')."] {
+        assert_eq!(qwen.read(&with_city(), text), said("", text));
+        assert_eq!(qwen.read(&with_city(), &format!("{text}\n{CALL}")), called("", text, &[oslo()]));
+    }
+    for (text, gap) in [("Run `ls`", ""), ("```", ""), ("A `", " "), ("", "")] {
+        assert_eq!(qwen.read(&with_city(), &format!("{text}{gap}{CALL}")), called("", text, &[oslo()]));
+        assert_eq!(qwen.read(&with_city(), &format!("{text}{gap}<tool_call>` tags.")), None);
+    }
+}
