@@ -71,6 +71,11 @@ impl ArgumentTags {
         self.before_string != self.before_json
     }
 
+    /// The tag in `close`, if it has a line of its own.
+    pub fn lone_close(&self) -> Option<&str> {
+        self.close.strip_prefix('\n')?.strip_suffix('\n').filter(|tag| tag.trim() == *tag)
+    }
+
     /// Each spelling of `null`, `true` and `false`, with its value.
     pub fn words(&self) -> impl Iterator<Item = (&str, Value)> {
         let spellings = Self::JSON_WORDS.into_iter().chain(self.own_words.iter().map(String::as_str));

@@ -27,6 +27,7 @@ impl Grammar {
             banned,
             end_tokens,
             may_call: *may_call,
+            lone_tag: None,
         });
         DraftGrammar(Grammar { was_overruled: true, ..Grammar::new(compiled, self.tokens.clone()) })
     }

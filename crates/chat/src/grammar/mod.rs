@@ -8,6 +8,7 @@ mod begun;
 mod custom;
 mod drafts;
 mod early_keys;
+mod inner_tags;
 mod lark;
 mod listed;
 mod matchers;
@@ -102,6 +103,8 @@ struct Compiled {
     end_tokens: Vec<u32>,
     /// Whether the answer may have calls that others can follow.
     may_call: bool,
+    /// What closes a value, if that has a line of its own.
+    lone_tag: Option<String>,
 }
 
 /// The making of one request's grammar.
@@ -165,6 +168,7 @@ impl Compilation<'_> {
             lark = self.lark(chat, format, tools)?;
             self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
         }
+        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
         let compiled = Compiled {
             model: self.compiler.model.clone(),
             tenant: self.tenant,
@@ -174,6 +178,9 @@ impl Compilation<'_> {
             banned,
             end_tokens,
             may_call: format.calls.is_some(),
+            lone_tag: tags
+                .and_then(ArgumentTags::lone_close)
+                .map(|tag| self.compiler.model.markers().flagged(tag)),
         };
         Grammar { thoughts: OpenThoughts::of(format), ..Grammar::new(Arc::new(compiled), Vec::new()) }
             .after(&format.begun_json)

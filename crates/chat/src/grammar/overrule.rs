@@ -49,6 +49,9 @@ impl Grammar {
         if self.on_trial.is_empty() && self.is_whole_but_for_blank(&self.bytes_of(&[wanted]))? {
             return Ok(Some(Pardon::Last));
         }
+        if let Some(pardon) = self.try_inner_tag(wanted)? {
+            return Ok(Some(pardon));
+        }
         self.try_spelling(wanted, true)?.map_or_else(|| self.try_early_key(wanted), |pardon| Ok(Some(pardon)))
     }
 

@@ -110,8 +110,9 @@ impl CallReader {
         if matches!(self.state, State::BeforeKey) && format.calls.as_ref()?.may_have_blank_line() {
             unread.skip_line_breaks()?;
         }
-        // Models sometimes leave out the line break before a value's closing tag.
-        let value_ends = [tags.close.trim_end(), tags.close.trim()];
+        // Models sometimes leave out the line break before a value's closing tag. With none after it either, it is part of the value.
+        let hasty = if tags.lone_close().is_some() { tags.close.trim_start() } else { tags.close.trim() };
+        let value_ends = [tags.close.trim_end(), hasty];
         Some(match &mut self.state {
             State::BeforeKey if unread.is_at(&[&tags.open])? => {
                 unread.skip(&[&tags.open]).map(|_| State::Key)?

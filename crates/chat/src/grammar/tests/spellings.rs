@@ -285,3 +285,22 @@ fn no_other_letter_passes_for_a_delete() {
         );
     }
 }
+
+#[test]
+fn a_closing_tag_in_the_middle_of_a_line_is_part_of_a_string() {
+    let read = |schema: Value, value: &str| {
+        let call = format!("<tool_call>\n<function=f>\n<parameter=a>\n{value}</function>\n</tool_call>");
+        Some(qwen3_coder().read(&as_tool(true)(&json!({"properties": {"a": schema}})), &call)?.2.remove(0).1)
+    };
+    let text = "end = '</parameter>' or </parameter>.";
+    for schema in [json!({"type": "string"}), json!({})] {
+        for close in ["\n</parameter>\n", "</parameter>\n"] {
+            assert_eq!(read(schema.clone(), &format!("{text}{close}")), Some(json!({"a": text})));
+        }
+        assert_eq!(read(schema, "a</parameter>"), None);
+    }
+    assert_eq!(
+        read(json!({"type": "string", "pattern": "^[^>]*$"}), &format!("{text}\n</parameter>\n")),
+        None
+    );
+}
