@@ -20,7 +20,9 @@
 mod draft;
 mod folder;
 mod keeper;
+pub mod seal;
 mod state;
+mod turn;
 
 use std::path::Path;
 use std::{fs, io};
@@ -29,6 +31,7 @@ pub use draft::{Draft, is_draft};
 pub use folder::create_folder;
 pub use keeper::open_lock;
 pub use state::state_dir;
+pub use turn::Turn;
 
 /// Who may read a new file or folder. On Windows it inherits that from the user's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use relay_model::{Model, ModelSpec, Sampling};
 use relay_protocol::{Holding, PeerEvent, Request, SessionEvent};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::catch_up::AWAY;
 use super::handshake::Doorkeeper;
@@ -180,7 +180,7 @@ async fn a_peer_that_wakes_computes_nothing_until_two_members_have_answered() {
     let mut his = peer(bob, 2, &[&hers]).await;
     while !matches!(his.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
     drop(hers);
-    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    bob.state.lock().unwrap().freshness.on_awake(relay_clock::since_boot() + 2 * AWAY);
 
     let token = async || {
         let client = Client::start(options(eve, &[&his])).unwrap();
@@ -204,7 +204,7 @@ async fn a_peer_that_waits_for_word_of_removals_is_no_holder_meanwhile() {
     drop(hers);
     let next = async |peer: &mut Peer| timeout(Duration::from_secs(60), peer.next_event()).await.unwrap();
 
-    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    bob.state.lock().unwrap().freshness.on_awake(relay_clock::since_boot() + 2 * AWAY);
     assert!(matches!(next(&mut his).await.unwrap(), PeerEvent::Loading(_)));
     assert!(is_let_in(SwarmKey::of(carol), &his).await);
     assert!(his.monitor().report().await.unwrap().advert.state.is_loading());
@@ -232,18 +232,16 @@ async fn a_peer_that_wakes_asks_the_members_that_it_cannot_dial_over_their_conne
         poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap();
         links.push((member, call, outbox, inbox));
     }
-    bob.state.lock().unwrap().freshness.on_awake(SystemTime::now() - 2 * AWAY);
+    bob.state.lock().unwrap().freshness.on_awake(relay_clock::since_boot() + 2 * AWAY);
     assert!(!bob.may_serve());
     links[0].0.learn(Removal::issue(&ada.keys, name("eve"), 1)).unwrap();
 
-    let woken = bob.lock().freshness.absences;
+    let (woken, deadline) =
+        (bob.lock().freshness.absences, (Instant::now() + Duration::from_secs(60)).into());
     for (member, call, outbox, inbox) in &mut links {
         let question = loop {
-            let Frame::Compare(said) =
-                poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await.unwrap()
-            else {
-                continue;
-            };
+            let frame = poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256]));
+            let Frame::Compare(said) = timeout_at(deadline, frame).await.unwrap().unwrap() else { continue };
             if matches!(*said, Comparison::Question { absences, .. } if absences == woken) {
                 break *said;
             }
