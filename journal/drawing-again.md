@@ -6,7 +6,7 @@
 **Decision.** A number is judged whole. Its tokens are held back from the caller until it ends.
 
 - Where it leaves the rules, the model finishes it apart from the matcher, for up to 24 letters. The matcher is then given the same value in its usual spelling. If it takes that, the model's own spelling stands.
-- Otherwise the answer goes back to the longest start of a valid number with no exponent, and draws on under those rules. A start that allows as many digits as the model's comes first, so 1918 becomes 1900.
+- Otherwise the answer goes back to the longest start of a valid number with no exponent, and draws on under those rules. A start that allows as many digits as the model's comes first, so 1918 becomes 1900. Then comes the nearest multiple of a step, since a search of the rules found no end for multiples of 9999.
 - A model that has finished its number is then allowed only the letters that end it soonest. With a plain mask, 1918 gains digits without end.
 
 | option | result |

@@ -84,6 +84,21 @@ impl Decimal {
         Some(self.signed(whole, fraction))
     }
 
+    /// Its multiples around `value`, the nearest first, and then those next to zero. They have no exponent.
+    pub(crate) fn multiples_near(&self, value: f64) -> Vec<String> {
+        let count = value / self.scientific().parse().unwrap_or(f64::NAN);
+        let Ok(units) = self.digits.parse::<u64>() else { return Vec::new() };
+        let multiple = |count: f64| {
+            Decimal::parse(&format!("{}e{}", count as i128 * i128::from(units), self.last_place()))
+        };
+        let counts = [count.round(), count.floor(), count.ceil(), 1.0, -1.0];
+        counts
+            .into_iter()
+            .filter(|count| count.abs() < 1e15)
+            .filter_map(|count| multiple(count).plain())
+            .collect()
+    }
+
     /// With one digit before the point.
     pub(crate) fn scientific(&self) -> String {
         let (whole, fraction) = self.digits.split_at_checked(1).unwrap_or(("0", ""));

@@ -28,6 +28,7 @@ impl Grammar {
             end_tokens,
             may_call: *may_call,
             lone_tag: None,
+            steps: Vec::new(),
         });
         DraftGrammar(Grammar { was_overruled: true, ..Grammar::new(compiled, self.tokens.clone()) })
     }

@@ -47,7 +47,7 @@ use crate::chat::parameter::Parameters;
 use crate::chat::{ArgumentTags, Nesting};
 use crate::controls::FLAG;
 use crate::schema::in_common_terms;
-use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use crate::{AnswerFormat, Chat, Decimal, Model, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -105,6 +105,8 @@ struct Compiled {
     may_call: bool,
     /// What closes a value, if that has a line of its own.
     lone_tag: Option<String>,
+    /// What its schemas ask numbers to be multiples of.
+    steps: Vec<Decimal>,
 }
 
 /// The making of one request's grammar.
@@ -169,7 +171,12 @@ impl Compilation<'_> {
             self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
         }
         let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
+        let mut schemas = Vec::from_iter(tools.iter().map(|tool| &tool.parameters));
+        if let ResponseFormat::Json(schema) = &chat.response_format {
+            schemas.push(schema);
+        }
         let compiled = Compiled {
+            steps: redraw::steps_in(schemas),
             model: self.compiler.model.clone(),
             tenant: self.tenant,
             lark,

@@ -7,13 +7,17 @@
 use super::numbers::Way;
 use super::open_number::{OpenNumber, is_in_number};
 use super::{Grammar, GrammarError};
-use crate::PickError;
 use crate::draft::shared_prefix;
+use crate::{Decimal, PickError};
+use indexmap::IndexSet;
+use serde_json::Value;
 
 /// A valid number with as many digits as the model's is sought up to this length.
 const MOST_DIGITS_MATCHED: usize = 18;
 /// The library's multiples have no last digit, so the search for their end needs one.
 const MOST_ADDED_TO_MULTIPLE: usize = 6;
+/// Each is tried for each number that is no multiple.
+const MOST_STEPS: usize = 16;
 
 /// The caller has begun the answer with a number that only an exponent could make valid, and the model adds none.
 #[derive(Debug, thiserror::Error)]
@@ -92,8 +96,10 @@ impl Grammar {
         for kept in (callers..=wish.len()).rev() {
             for way in [Way::Plain, Way::Library] {
                 let next = self.probe_number(head, way, &wish[..kept])?;
-                starts
-                    .extend(next.filter(|it| !it.letters.is_empty() || it.is_end).map(|it| (kept, way, it)));
+                starts.extend(
+                    next.filter(|it| kept > 0 || it.letters.iter().any(is_in_number))
+                        .map(|it| (kept, way, it)),
+                );
             }
         }
         // A fraction stays, unless it can only be zeros.
@@ -119,8 +125,29 @@ impl Grammar {
                 return Ok(Some(Plan { fewest: whole, ..Plan::new(&start, way, true) }));
             }
         }
+        if let Some(multiple) = self.nearest_multiple(head, wish, callers)? {
+            return Ok(Some(Plan::new(&multiple, Way::Library, true)));
+        }
         let mut plans = starts.iter().map(|&(kept, way, _)| self.if_it_ends(head, &wish[..kept], way));
         plans.find_map(Result::transpose).transpose()
+    }
+
+    /// A valid multiple next to `wish`, of any step in the request. No search of the rules finds one of a step such as 1024 in time.
+    fn nearest_multiple(
+        &self,
+        head: &[u8],
+        wish: &[u8],
+        callers: usize,
+    ) -> Result<Option<Vec<u8>>, GrammarError> {
+        let Ok(value) = String::from_utf8_lossy(wish).parse::<f64>() else { return Ok(None) };
+        for multiple in
+            self.compiled.steps.iter().flat_map(|step| step.multiples_near(value)).map(String::into_bytes)
+        {
+            if multiple.starts_with(&wish[..callers]) && self.may_end_number(head, Way::Library, &multiple)? {
+                return Ok(Some(multiple));
+            }
+        }
+        Ok(None)
     }
 
     fn if_it_ends(&self, head: &[u8], start: &[u8], way: Way) -> Result<Option<Plan>, GrammarError> {
@@ -190,6 +217,21 @@ impl Grammar {
     pub(super) fn has_ended_redraw(&self, Redraw { first, head, .. }: &Redraw) -> bool {
         !self.bytes_of(&self.tokens[*first..]).iter().skip(head.len()).all(is_in_number)
     }
+}
+
+/// The first few values of `multipleOf` in these `schemas`.
+pub fn steps_in(mut schemas: Vec<&Value>) -> Vec<Decimal> {
+    let mut steps = IndexSet::new();
+    while let Some(json) = schemas.pop().filter(|_| steps.len() < MOST_STEPS) {
+        steps.extend(json["multipleOf"].as_number().map(Decimal::from));
+        schemas.extend(
+            json.as_object()
+                .into_iter()
+                .flat_map(|it| it.values())
+                .chain(json.as_array().into_iter().flatten()),
+        );
+    }
+    steps.into_iter().collect()
 }
 
 /// Forbids all but `tokens`, unless none of them is `allowed`.
