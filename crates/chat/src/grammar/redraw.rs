@@ -139,7 +139,8 @@ impl Grammar {
         wish: &[u8],
         callers: usize,
     ) -> Result<Option<Vec<u8>>, GrammarError> {
-        let Ok(value) = String::from_utf8_lossy(wish).parse::<f64>() else { return Ok(None) };
+        let read = |length| str::from_utf8(&wish[..length]).ok()?.parse::<f64>().ok();
+        let value = (1..=wish.len()).rev().find_map(read).unwrap_or(0.0);
         for multiple in
             self.compiled.steps.iter().flat_map(|step| step.multiples_near(value)).map(String::into_bytes)
         {

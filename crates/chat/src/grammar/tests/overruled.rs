@@ -66,6 +66,7 @@ fn it_gets_a_valid_one_with_no_exponent_in_every_format() {
             (&json!({"type": "integer", "multipleOf": 2}), "19185", "19188"),
             (&json!({"type": "integer", "multipleOf": 15}), "20", "15"),
             (&json!({"type": "integer", "multipleOf": 1024}), "2000", "2048"),
+            (&json!({"type": "integer", "multipleOf": 1024}), "2000eV", "2048"),
             (&json!({"type": "integer", "multipleOf": 9999, "minimum": 1}), "-5", "9999"),
             (&json!({"type": "integer", "multipleOf": 9999, "minimum": 1}), "20", "9999"),
             (&json!({"type": "integer", "multipleOf": 9999, "minimum": 1}), "1234567890123456789012", "9999"),
