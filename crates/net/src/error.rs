@@ -41,7 +41,9 @@ pub enum NetError {
         who_upgrades_together(*.ours_is)
     )]
     OtherArithmetic { model: String, ours_is: Option<Ordering> },
-    #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
+    #[error(
+        "no peer has {0}, or none that has can be reached; start one with the whole model, `relay serve --join ADDRESS --model FILE`"
+    )]
     NoWeights(Part),
     #[error("the disk has no room for blocks {span}{}; free some, or choose another --weights", why_kept(*.kept, *.others_bytes))]
     NoRoom { span: Span, kept: Option<Part>, others_bytes: u64, source: Box<ModelError> },

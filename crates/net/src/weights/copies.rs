@@ -13,7 +13,8 @@ use relay_model::{Checkpoint, Chunk, Part, SparePart};
 use relay_protocol::{Contact, NodeId};
 
 use super::room::on_disk;
-use super::stream::{Ask, Place, WEIGHTS_PROTOCOL, ask, read_when_ready, send};
+use super::stream::{Ask, Place, ask, read_when_ready, send};
+use super::ways;
 use crate::call::Call;
 use crate::{NodeOptions, peer_name};
 
@@ -119,7 +120,7 @@ async fn place_of(
     source: &Contact,
     key: [u8; 32],
 ) -> io::Result<Option<Place>> {
-    let mut call = Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await?;
+    let mut call = ways::call(source, node).await?;
     if !proves(node, spare, &[sample], &mut call).await? {
         return Ok(None);
     }
@@ -128,7 +129,7 @@ async fn place_of(
 }
 
 async fn has_all(node: &NodeOptions, spare: &Arc<SparePart>, source: &Contact) -> bool {
-    let Ok(mut call) = Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await else {
+    let Ok(mut call) = ways::call(source, node).await else {
         return false;
     };
     proves(node, spare, &spare.chunks, &mut call).await.unwrap_or(false)
