@@ -26,7 +26,7 @@ One flag was to tell a number from digits in a string. But a string of bounded l
 
 **Costs.**
 
-- Each number that goes back takes a new session, which waits its turn and is counted as one. Its drafts were wasted.
+- Each number that goes back takes a new session, under the turn that its answer has. It first joined the line anew, and an independent test found it waiting 49 s behind a newer request. Its drafts were wasted.
 - Digits are held for up to 64 tokens, in free text beside tools too.
 - An answer that `max_tokens` cuts within a number keeps the model's own digits, where a longer one might have gone back.
 - A token that both ends an unusual number and begins another puts the second under the rules alone. Trained vocabularies keep digits apart from signs.

@@ -70,7 +70,7 @@ def test_every_drafter_gives_the_references_answers_while_a_peer_is_killed(talke
     run("export", other := tmp_path / "other", "--model", "seeded:1")
     for name in ["tokenizer.json", "tokenizer_config.json"]:
         shutil.copy(talker_folder / name, other)
-    schema = {"type": "array", "items": {"enum": ["1", "2"]}, "minItems": 400}
+    schema = {"type": "array", "items": {"enum": [1, 2]}, "minItems": 400}
     form = {"response_format": {"type": "json_schema", "json_schema": {"name": "it", "schema": schema}}}
     penalised = {**FEW, "frequency_penalty": 0.01, "top_k": 3}
     messages, kinds = [{"role": "user", "content": "Count."}], [FEW, penalised, form, {**FEW, "logprobs": True}]

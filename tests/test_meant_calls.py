@@ -170,6 +170,8 @@ UUID4 = "9b2e4c1a-7f3d-4e8b-a5c6-0d1f2a3b4c5d"
         ({"type": "string", "format": "uuid4"}, UUID4, UUID4.replace("-4e", "-1e")),
         ({"type": "string", "nullable": True}, None, 1),
         ({"type": ["integer"], "nullable": True}, None, "a"),
+        ({"oneOf": [{"type": "string", "nullable": True}, {"type": "integer", "nullable": True}]}, None, True),
+        ({"oneOf": [{"type": "string", "nullable": True}, {"type": "null"}]}, None, True),
     ],
     ids=str,
 )
@@ -178,3 +180,11 @@ def test_the_words_of_pydantic_and_openapi_are_understood(model, schema, right, 
     choice = model.chat(json.dumps({"it": right}), response_format=form)
     assert json.loads(choice["message"]["content"]) == {"it": right} and "overruled_tokens" not in choice
     assert model.chat(json.dumps({"it": wrong}), response_format=form, max_tokens=50)["overruled_tokens"]
+
+
+def test_an_answer_that_goes_back_keeps_its_turn(model):
+    body = model.request("[2.5,3.5]", response_format={"type": "json_schema", "schema": {"type": "array", "items": {"type": "integer"}}}, afterwards=("]", END))
+    # A key's sessions are counted as they come through the line.
+    before = model.gateway.metric("key_sessions_total anyone")
+    assert json.load(model.gateway.post("chat/completions", **body))["choices"][0]["overruled_tokens"]
+    assert model.gateway.metric("key_sessions_total anyone") == before + 1

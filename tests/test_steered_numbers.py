@@ -51,7 +51,7 @@ def counter(tmp_path_factory):
 
 
 # Each schema forbids 2.5. What is left of that is the model's own, and it draws the rest.
-INSTEAD = [(INTEGER, "2"), (SHARE, "[01]"), ({"enum": [25, 7]}, "25"), ({"minimum": 100}, "20[0-9]")]
+INSTEAD = [(INTEGER, "2"), (SHARE, "0"), ({"enum": [25, 7]}, "25"), ({"minimum": 100}, "205")]
 
 
 def spelt(gateway, tokens):
@@ -59,7 +59,7 @@ def spelt(gateway, tokens):
 
 
 @pytest.mark.parametrize("script, number, written", [
-    *(("fraction", *case) for case in INSTEAD), ("percent", SHARE, "[01]"), ("unit", NUMBER, r"1\.12"),
+    *(("fraction", *case) for case in INSTEAD), ("percent", SHARE, "0"), ("unit", NUMBER, r"1\.12"),
 ], ids=str)
 def test_a_forbidden_number_becomes_a_valid_one_with_no_exponent_as_in_the_reference(counter, script, number, written):
     asked = STEADY | {"response_format": as_format(number), "logprobs": True}

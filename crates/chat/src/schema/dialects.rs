@@ -26,6 +26,17 @@ pub fn in_common_terms(schema: &Value) -> Value {
             };
             keyword != "format" || !value.as_str().is_some_and(is_ours)
         });
+        // Null would follow several choices, so it gets one of its own.
+        if let Some(Value::Array(choices)) = part.get_mut("oneOf") {
+            let flags = choices.iter_mut().filter_map(|choice| choice.as_object_mut()?.remove("nullable"));
+            let is_nullable = flags.filter(|flag| flag == true).count() > 0;
+            let has_null = |choice: &Value| {
+                choice["type"] == "null" || super::list(&choice["type"]).contains(&"null".into())
+            };
+            if is_nullable && !choices.iter().any(has_null) {
+                choices.push(json!({"type": "null"}));
+            }
+        }
         if part.get("nullable") == Some(&Value::Bool(true)) {
             match part.get_mut("type") {
                 Some(Value::Array(names)) if !names.contains(&"null".into()) => names.push("null".into()),

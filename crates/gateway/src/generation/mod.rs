@@ -10,13 +10,11 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use relay_chat::{Draw, Pick, Sampler};
 use relay_model::{Digest, Logprobs};
 use relay_protocol::{Floats, Request};
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
 
 pub use self::checked::checked;
 pub use self::order::Order;
@@ -30,9 +28,6 @@ use crate::error::ApiError;
 use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
 use crate::unverified;
-
-/// How soon a choice that has gone back asks a busy swarm again.
-const PAUSE_IF_BUSY: Duration = Duration::from_millis(250);
 
 /// Starts one of the order's choices. Its last piece has an end.
 pub fn start(caller: Caller, order: Arc<Order>, stems: &Stems, choice: usize) -> Task<Piece> {
@@ -66,8 +61,6 @@ struct Generation {
     /// The picks that have been delivered and not yet written. The sampler may take back the last `unsettled` of them.
     held: VecDeque<Pick>,
     unsettled: usize,
-    /// When it last did, until the session that goes on from there has answered.
-    went_back: Option<Instant>,
     /// The digest of a session that is done, while picks are still held.
     done: Option<Digest>,
     writer: Writer,
@@ -113,7 +106,6 @@ impl Generation {
             pick: None,
             held: VecDeque::new(),
             unsettled: 0,
-            went_back: None,
             done: None,
             writer,
         }
@@ -141,23 +133,16 @@ impl Generation {
             let from = self.scoring.as_ref().map_or(tokens.len() - 1, |it| it.scores.logprobs.len());
             Request { tap_from: Some(from as u32), ..Request::tap(tokens, self.caller.model().info().blocks) }
         } else {
-            let text = self.sampler.as_ref().map_or(tokens, |sampler| sampler.text().into());
-            let left = order.max_tokens - (text.len() - prompt.len()) as u32;
             Request {
                 ignore_eos: order.ignore_eos,
                 caller_chooses: self.sampler.is_some(),
                 is_cut_to_fit: order.is_cut_to_fit,
-                ..Request::new(text, left, order.sampling_of(self.choice))
+                ..Request::new(tokens, order.max_tokens, order.sampling_of(self.choice))
             }
         };
         let request =
             Request { interventions: order.interventions.clone(), shares_prefix: self.has_stem, ..request };
-        self.caller.open(
-            self.choice,
-            request,
-            self.sampler.as_ref().and_then(Sampler::grammar).cloned(),
-            order.verify,
-        )
+        self.caller.open(self.choice, request, order.grammar.clone(), order.verify)
     }
 
     async fn next(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
@@ -197,19 +182,7 @@ impl Generation {
                 self.session = Some(self.open_session().await?);
                 continue;
             };
-            let patience = self.caller.app.options.stall_timeout;
-            let event = match session.next().await {
-                // An answer that has begun is not refused for having gone back.
-                Err(error)
-                    if error.code == "busy" && self.went_back.is_some_and(|at| at.elapsed() < patience) =>
-                {
-                    self.session = None;
-                    sleep(PAUSE_IF_BUSY).await;
-                    continue;
-                }
-                event => event?,
-            };
-            match event {
+            match session.next().await? {
                 Event::Notice(notice) if notice["event"] == "route" && !self.has_peers_of_scores() => {
                     self.score_anew()
                 }
@@ -230,7 +203,7 @@ impl Generation {
                 Event::Choose(choice) => match self.choose(choice.activation().to_vec()).await? {
                     Draw::Token(pick) => {
                         choice.pick(pick.token).expect("a sampler picks from the vocabulary");
-                        (self.pick, self.went_back) = (Some(pick), None);
+                        self.pick = Some(pick);
                     }
                     Draw::Back(count) => self.go_back(count).await?,
                 },
@@ -265,12 +238,19 @@ impl Generation {
 
     /// Drops the latest `count` tokens. A session cannot, so a new one goes on from those that are left, on the same KV cache.
     async fn go_back(&mut self, count: usize) -> Result<(), ApiError> {
-        self.session.as_mut().expect("it has asked for a token").finish().await?;
         self.held.truncate(self.held.len() - count);
-        (self.unsettled, self.went_back) = (0, Some(Instant::now()));
-        self.session.take().into_iter().for_each(|mut session| session.count_as("done"));
+        self.unsettled = 0;
         self.writer.settle_cached();
-        Ok(())
+        let (sampler, session) =
+            self.sampler.as_ref().zip(self.session.as_mut()).expect("both have been asked");
+        let generated = sampler.text().len() - self.order.prompt_of(self.choice).len();
+        session
+            .go_on(
+                sampler.text().into(),
+                self.order.max_tokens - generated as u32,
+                sampler.grammar().cloned(),
+            )
+            .await
     }
 
     /// The choice's last piece, unless another session must follow.

@@ -38,6 +38,9 @@ use crate::unverified::{self, Unverified};
 /// A request runs fewer taps at once rather than have them take more than this.
 const TAPS_BYTES: usize = 64 << 20;
 
+/// How soon a session that is to go on asks a busy swarm again.
+const PAUSE_IF_BUSY: std::time::Duration = std::time::Duration::from_millis(250);
+
 const PRIORITY: &str = "relay-priority";
 
 /// One HTTP request's way to the swarm.
@@ -141,6 +144,8 @@ impl Caller {
         };
         Ok(Session {
             started: None,
+            terms: Request { prompt: Vec::new(), ..request.clone() },
+            sequel: None,
             unanswered: Some((request, grammar)),
             turn,
             id: self.id.wrapping_add(index as u64),
@@ -199,6 +204,10 @@ pub struct Session {
     started: Option<(Steered, Record)>,
     /// What it is started from, for as long as it could be started again.
     unanswered: Option<(Request, Option<Grammar>)>,
+    /// Its request, less the prompt.
+    terms: Request,
+    /// Set from when it is to [go on](Self::go_on) from other tokens, until the swarm has answered.
+    sequel: Option<(Request, Option<Grammar>, Instant)>,
     turn: Turn,
     id: u64,
     app: Arc<App>,
@@ -231,6 +240,8 @@ impl Session {
         match &event {
             Ok(Event::Done(_)) => self.count_as("done"),
             Ok(Event::Token(..)) => _ = self.turn.account.tokens.inc(),
+            Ok(Event::Choose(_)) => self.sequel = None,
+            Ok(Event::Cached(_)) if self.sequel.is_some() => {}
             Ok(Event::Cached(positions)) => _ = self.turn.account.cached_tokens.inc_by((*positions).into()),
             Ok(_) => {}
             Err(error) => {
@@ -248,10 +259,42 @@ impl Session {
         event
     }
 
+    /// Ends the swarm's session, and has another go on from `text` for up to `max_tokens`. It keeps its turn, so that no newer
+    /// request is called into its room.
+    pub async fn go_on(
+        &mut self,
+        text: Vec<u32>,
+        max_tokens: u32,
+        grammar: Option<Grammar>,
+    ) -> Result<(), ApiError> {
+        self.finish().await?;
+        self.count_as("done");
+        self.started = None;
+        self.sequel =
+            Some((Request { prompt: text, max_tokens, ..self.terms.clone() }, grammar, Instant::now()));
+        Ok(())
+    }
+
+    fn may_ask_again(&self) -> bool {
+        let patience = self.app.options.stall_timeout;
+        !self.terms.is_spare && self.sequel.as_ref().is_some_and(|(.., since)| since.elapsed() < patience)
+    }
+
     async fn next_in_turn(&mut self) -> Result<Event, ApiError> {
         loop {
             let error = match self.next_of_swarm().await {
                 Err(error) if error.code == "busy" && self.unanswered.is_some() => error,
+                // An answer that has begun is not refused for having gone back.
+                Err(error) if error.code == "busy" && self.may_ask_again() => {
+                    self.count_as(error.code);
+                    self.started = None;
+                    tokio::time::sleep(PAUSE_IF_BUSY).await;
+                    continue;
+                }
+                // Its prompt was read long ago.
+                Ok(Event::Notice(notice)) if self.sequel.is_some() && notice["event"] == "progress" => {
+                    continue;
+                }
                 outcome => return outcome,
             };
             self.count_as(error.code);
@@ -264,8 +307,10 @@ impl Session {
 
     async fn start(&mut self) -> Result<(), ApiError> {
         self.turn.wait().await.inspect_err(|_| self.app.activity.metrics.count_end("busy"))?;
-        let record = self.app.activity.open(self.id, self.turn.joined.into_std())?;
-        let (request, grammar) = self.unanswered.clone().expect("one that has answered stays started");
+        let first = self.unanswered.clone().map(|(request, grammar)| (request, grammar, self.turn.joined));
+        let (request, grammar, since) =
+            first.or_else(|| self.sequel.clone()).expect("any other stays started");
+        let record = self.app.activity.open(self.id, since.into_std())?;
         let events = match request.caller_chooses {
             true => self.client.steer_within(request, grammar),
             false => self.client.generate(request).into(),

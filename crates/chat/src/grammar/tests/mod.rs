@@ -156,7 +156,8 @@ impl Family {
         if let Some(mut grammar) = grammar {
             for (place, &token) in tokens.iter().enumerate() {
                 let mut allowed = grammar.allowed(256).expect(answer);
-                (grammar.rule(token, &mut allowed).ok()? == 0 && allowed[token as usize]).then_some(())?;
+                (grammar.rule(token, &mut allowed).expect(answer) == 0 && allowed[token as usize])
+                    .then_some(())?;
                 if grammar.advance(token).unwrap() {
                     // Only the end token is left.
                     (place + 2 >= tokens.len()).then_some(())?;
