@@ -1,6 +1,7 @@
 """A caller gets the calls that the model meant, and none before it has been checked."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Swarm, reference
@@ -188,3 +189,20 @@ def test_an_answer_that_goes_back_keeps_its_turn(model):
     before = model.gateway.metric("key_sessions_total anyone")
     assert json.load(model.gateway.post("chat/completions", **body))["choices"][0]["overruled_tokens"]
     assert model.gateway.metric("key_sessions_total anyone") == before + 1
+
+
+# Who gets the room is a race, so this may pass.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/grammar-a-number-drawn-again-loses-its-room.md")
+def test_an_answer_that_goes_back_keeps_its_room_in_a_full_swarm(tmp_path):
+    model = Scripted(tmp_path / "model")
+    with Swarm(model.folder) as swarm, ThreadPoolExecutor() as pool:
+        swarm.serve("0..1", "--position-ms 10 --cache-positions 1024")
+        model.gateway = swarm.gateway()
+        form = {"type": "json_schema", "schema": object_of(s={"type": "string"}, n={"type": "integer"})}
+        body = model.request(['{"s": "' + "x" * 350 + '", "n": 2', (".", "}"), "5}"], response_format=form, stream=True)
+        older = model.gateway.post("chat/completions", **body)
+        older.readline()
+        newer = pool.submit(lambda: model.gateway.post(prompt="a", max_tokens=950, ignore_eos=True, stream=True).read())
+        older.read()
+        # The newer can only begin once the older has ended, and takes twice as long.
+        assert not (newer.done() and b"[DONE]" in newer.result()) and model.gateway.metric("gateway_tokens_total") < 950

@@ -12,4 +12,4 @@
 
 **Test.** `test_an_answer_that_goes_back_keeps_its_turn` in `tests/test_meant_calls.py`.
 
-**Cost.** Another gateway's client can still take the room between the two sessions.
+**Cost.** None. In a full swarm it can still [lose its room](grammar-a-number-drawn-again-loses-its-room.md).
