@@ -27,6 +27,8 @@ impl Grammar {
             banned,
             end_tokens,
             may_call: *may_call,
+            lone_tag: None,
+            steps: Vec::new(),
         });
         DraftGrammar(Grammar { was_overruled: true, ..Grammar::new(compiled, self.tokens.clone()) })
     }

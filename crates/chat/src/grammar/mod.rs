@@ -8,6 +8,7 @@ mod begun;
 mod custom;
 mod drafts;
 mod early_keys;
+mod inner_tags;
 mod lark;
 mod listed;
 mod matchers;
@@ -46,7 +47,7 @@ use crate::chat::parameter::Parameters;
 use crate::chat::{ArgumentTags, Nesting};
 use crate::controls::FLAG;
 use crate::schema::in_common_terms;
-use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use crate::{AnswerFormat, Chat, Decimal, Model, ResponseFormat, Tool, ToolChoice};
 use indexmap::IndexSet;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -102,6 +103,10 @@ struct Compiled {
     end_tokens: Vec<u32>,
     /// Whether the answer may have calls that others can follow.
     may_call: bool,
+    /// What closes a value, if that has a line of its own.
+    lone_tag: Option<String>,
+    /// What its schemas ask numbers to be multiples of.
+    steps: Vec<Decimal>,
 }
 
 /// The making of one request's grammar.
@@ -165,7 +170,13 @@ impl Compilation<'_> {
             lark = self.lark(chat, format, tools)?;
             self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
         }
+        let tags = format.calls.as_ref().and_then(|calls| calls.tags.as_ref());
+        let mut schemas = Vec::from_iter(tools.iter().map(|tool| &tool.parameters));
+        if let ResponseFormat::Json(schema) = &chat.response_format {
+            schemas.push(schema);
+        }
         let compiled = Compiled {
+            steps: redraw::steps_in(schemas),
             model: self.compiler.model.clone(),
             tenant: self.tenant,
             lark,
@@ -174,6 +185,9 @@ impl Compilation<'_> {
             banned,
             end_tokens,
             may_call: format.calls.is_some(),
+            lone_tag: tags
+                .and_then(ArgumentTags::lone_close)
+                .map(|tag| self.compiler.model.markers().flagged(tag)),
         };
         Grammar { thoughts: OpenThoughts::of(format), ..Grammar::new(Arc::new(compiled), Vec::new()) }
             .after(&format.begun_json)
