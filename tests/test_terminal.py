@@ -187,6 +187,17 @@ def test_what_is_typed_or_pasted_during_an_answer_is_asked_whole(swarm, request,
     assert (tmp_path / "relay/chat-history").read_text().splitlines()[1:] == ["one", "cafe", paste.replace("\r", "\\n")]
 
 
+def test_stopping_an_answer_keeps_what_was_typed_during_it(swarm, request):
+    swarm.serve("0..8", "--step-ms 20")
+    terminal = Terminal("chat", "--join", swarm.join, "--no-history", "--max-tokens", "1000", "--draft", "none")
+    request.addfinalizer(terminal.kill)
+    terminal.until(">>>$")
+    terminal.type("one\r")
+    terminal.until(r"(?s)>>> one\n.*\S")
+    terminal.type("my next question\x03")
+    terminal.until(">>> my next question$")
+
+
 def test_a_history_that_is_a_link_stays_one(swarm, request, tmp_path, monkeypatch):
     swarm.serve("0..8")
     monkeypatch.setitem(ENVIRONMENT, "XDG_CACHE_HOME", str(tmp_path))

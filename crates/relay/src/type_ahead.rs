@@ -24,6 +24,8 @@ impl TypeAhead {
         let before = termios::tcgetattr(io::stdin()).ok()?;
         let mut modes = before.clone();
         modes.local_modes -= LocalModes::ICANON | LocalModes::ECHO;
+        // Ctrl-C would discard the text.
+        modes.local_modes |= LocalModes::NOFLSH;
         termios::tcsetattr(io::stdin(), OptionalActions::Now, &modes).ok()?;
         mark_pastes('h');
         Some(TypeAhead(before))
