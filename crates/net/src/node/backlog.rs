@@ -1,7 +1,7 @@
 //! How long an input has waited for its node, going by the lengths of the node's turns.
 //!
 //! What is read in one turn has arrived during the one before, or in the idle time between them. Timers do not show that wait, since
-//! each input lets the machine notice the ones that are due.
+//! each input lets the machine notice the ones that are due. One long turn may be a freeze, so it takes two to show a queue.
 
 use std::time::Duration;
 
@@ -11,8 +11,10 @@ use relay_protocol::Time;
 pub(super) struct Backlog {
     /// When the turn under way began.
     began: Option<Time>,
-    /// When the last one ended, and how long it took.
-    last: (Time, Duration),
+    /// When the last one ended.
+    ended: Time,
+    /// How long that took, and how long its predecessor did, less the idle time between them.
+    lengths: [Duration; 2],
 }
 
 impl Backlog {
@@ -22,14 +24,15 @@ impl Backlog {
 
     pub fn end_turn(&mut self, now: Time) {
         if let Some(began) = self.began.take() {
-            self.last = (now, now - began);
+            self.lengths = [now - began, self.lengths[0].saturating_sub(began - self.ended)];
+            self.ended = now;
         }
     }
 
-    /// The mean wait of an input that is read `now`.
+    /// About how long an input has waited that is read `now`.
     pub fn wait(&self, now: Time) -> Duration {
-        let (began, (ended, length)) = (self.began.unwrap_or(now), self.last);
-        (now - began + length.saturating_sub(began - ended)) / 2
+        let idle = self.began.unwrap_or(now) - self.ended;
+        self.lengths[0].min(self.lengths[1]).saturating_sub(idle)
     }
 }
 
@@ -38,16 +41,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn inputs_wait_behind_long_turns_that_follow_each_other_and_not_after_idle_time() {
+    fn inputs_wait_only_behind_long_turns_that_follow_each_other() {
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
-        let waits = [0, 100].map(|idle_ms| {
+        let wait_ms = |turns: [(u64, u64); 2], now_ms| {
             let mut backlog = Backlog::default();
-            backlog.begin_turn(at(0));
-            backlog.end_turn(at(100));
-            let between_turns = backlog.wait(at(100 + idle_ms));
-            backlog.begin_turn(at(100 + idle_ms));
-            [between_turns, backlog.wait(at(120 + idle_ms))].map(|it| it.as_millis())
-        });
-        assert_eq!(waits, [[50, 60], [0, 10]]);
+            for (began, ended) in turns {
+                backlog.begin_turn(at(began));
+                backlog.end_turn(at(ended));
+            }
+            backlog.wait(at(now_ms)).as_millis()
+        };
+        assert_eq!(wait_ms([(0, 100), (100, 200)], 200), 100);
+        assert_eq!(wait_ms([(0, 100), (100, 200)], 300), 0);
+        assert_eq!(wait_ms([(0, 100), (200, 300)], 300), 0);
+        assert_eq!(wait_ms([(99, 100), (100, 200)], 200), 1);
     }
 }
