@@ -74,15 +74,15 @@ def test_a_request_fails_if_its_finished_choices_rest_on_a_peer_that_is_then_con
             list(chunks)
 
 
-def test_such_a_request_waits_for_no_holder(swarm, serve_faulty):
-    slow = "--step-ms 10 --position-ms 10"
+def test_such_a_request_is_told_so_although_no_other_holder_can_finish_a_choice(swarm, serve_faulty):
+    slow = "--step-ms 100"
     faulty, gateway = serve_faulty(slow), swarm.gateway()
-    with gateway.openai.completions.create(model=MODEL, prompt=[[1], [2] * 1000], max_tokens=1, stream=True) as stream:
+    prompts = [[first % 256, first // 256] * 40 for first in range(1000)]
+    with gateway.openai.completions.create(model=MODEL, prompt=prompts, max_tokens=1, stream=True) as stream:
         chunks = iter(stream)
         assert any(chunk.choices[0].finish_reason for chunk in chunks)
-        sound = swarm.serve("0..8", slow)
+        swarm.serve("0..8", f"{slow} --cache-positions 64")
         convict(gateway, faulty)
-        sound.child.kill()
         with pytest.raises(openai.APIError, match="not to be trusted"):
             list(chunks)
 
