@@ -192,6 +192,7 @@ Read these first, in this order.
 | [ci-time](ci-time.md) | what CI keeps, and what may run side by side |
 | [style-anchors](style-anchors.md) | the projects that our style comes from, and what not to copy from them |
 | [landing](landing.md) | a queue that halves its way to a culprit; the tests on real clocks get cores of their own |
+| [luck-in-ci](luck-in-ci.md) | each failure of a test on real clocks, and its cause where that is known |
 
 ## Records
 

@@ -102,3 +102,16 @@ The cores were 94% to 99% busy, so by the lab's rule no pace counts.
 
 The release's first run is no fair baseline, since the host took 207 s of CPU from it, and 7 to 37 s from the others. Its 14 were eleven false `no_holder`, two waits of 10.0 and 10.1 s, and five refusals for lack of CPU, which count as one.
 Those that were listed all came 4 to 11 s after the three busiest peers had vanished.
+
+## Beside the release 9e0cf4a4
+
+700 processes on 32 cores, unverified, in turn with 9e0cf4a4, with `--settle-s 30 --set measure_s=120 --set tail_s=40`. The new build is 9fee85f0. No run broke a promise or refused a session.
+Timers were 9 to 13 ms late in all six, so the lab counts none of the paces.
+
+| seed | pace p50, ms: old, new | pace p99, ms | pause p99, s | first token p99, s | CPU a token, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20101 | 305, 305 | 331, 340 | 2.3, 2.1 | 5.6, 5.0 | 5.4, 5.4 |
+| 20102 | 315, 323 | 356, 381 | 2.7, 3.1 | 4.8, 5.8 | 5.5, 5.6 |
+| 20103 | 307, 308 | 335, 348 | 2.0, 3.3 | 4.5, 5.4 | 5.5, 5.4 |
+
+The slowest sessions were 2 to 7% slower on every seed, which three pairs neither show nor rule out. b340d32f had been 2 to 3% faster than 9e0cf4a4, so suspect what came after it: the window for dials, and [counting a queue as lag](bugs/client-a-long-queue-shows-no-lag.md), which then also counted one long turn.
