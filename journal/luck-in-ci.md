@@ -9,7 +9,7 @@
 
 In the second, nodes on loopback did not answer for 10 to 20 s. That failed `three_friends_go_and_come_back_in_every_order` and `every_family_outlives_the_loss_of_each_hop`, and the latter again beside the same load. Of Python's:
 
-- Two sent no drafts. One long turn of a starved client counted as a queue at each input that followed, which may have added to its lateness. It now takes two long turns.
+- Two sent no drafts. One long turn of a starved client counted as a queue at each input that followed, which may have added to its lateness. Now only a client that is mostly busy has a queue.
 - One was a new test whose conviction waited behind a long prefill. It was rewritten.
 - The strict expected failure `an_answer_whose_last_holder_is_stopping_…` passed. Its bug shows only within a window of 4 s.
 - `so_does_a_gateway_that_knows_nobody_else` had a request refused. That is not traced, and it passed alone.
