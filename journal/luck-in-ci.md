@@ -11,7 +11,7 @@ In the second, nodes on loopback did not answer for 10 to 20 s. That failed `thr
 
 - Two sent no drafts. One long turn of a starved client counted as a queue at each input that followed, which may have added to its lateness. Now only a client that is mostly busy has a queue.
 - One was a new test whose conviction waited behind a long prefill. It was rewritten.
-- The strict expected failure `an_answer_whose_last_holder_is_stopping_…` passed. Its bug shows only within a window of 4 s.
+- The strict expected failure `an_answer_whose_last_holder_is_stopping_…` passed, as it did in 2 of 22 runs on idler cores and in 3 of 4 on busy ones: the holder may leave at once. It now tries up to twelve times, and all must be clean.
 - `so_does_a_gateway_that_knows_nobody_else` had a request refused. That is not traced, and it passed alone.
 
 Three more failed once each on a crowded machine, and are not traced: `a_client_finds_every_holder_even_after_all_in_its_buckets_have_gone`, `test_a_large_grammar_is_charged_for_each_choice_that_runs`, whose measure of memory may depend on load, and the test of a left model's week.

@@ -253,17 +253,20 @@ class CalledFull(Exception):
 
 def an_answer_whose_last_holder_is_stopping_is_not_told_that_it_is_full(world):
     user = found(world)
-    holders = {peer.latest("listening")["peer"]: peer for peer in hold(world, user, "0..8", "0..8")}
-    [session] = world.generate(user, 1, tokens=5000)
-    flow([session])
-    [[witness, *_]] = session.latest("witness")["chain"]
-    holders.pop(witness).child.kill()
-    [hop] = holders.values()
-    hop.child.terminate()
-    reasons = lambda: [notice["reason"] for notice in session.events("stalled")]
-    until(lambda: "no_holder" in reasons())
-    if "capacity" in reasons():
-        raise CalledFull(session.events("stalled"))
+    # The holder may leave at once, above all on a busy machine, and then there is no such wait.
+    for _try in range(12):
+        holders = {peer.latest("listening")["peer"]: peer for peer in hold(world, user, "0..8", "0..8")}
+        [session] = world.generate(user, 1, tokens=5000)
+        flow([session])
+        [[witness, *_]] = session.latest("witness")["chain"]
+        holders.pop(witness).child.kill()
+        [hop] = holders.values()
+        hop.child.terminate()
+        reasons = lambda session=session: [notice["reason"] for notice in session.events("stalled")]
+        until(lambda reasons=reasons: "no_holder" in reasons())
+        if "capacity" in reasons():
+            raise CalledFull(session.events("stalled"))
+        session.child.kill()
 
 
 STORIES = [
