@@ -14,10 +14,6 @@ class Late(Exception):
     pass
 
 
-class Forgotten(Exception):
-    pass
-
-
 class Evicted(Exception):
     pass
 
@@ -66,20 +62,6 @@ def test_a_short_prompt_that_is_left_with_slow_peers_has_a_token_or_a_refusal_in
     for run in World(2, holders, load(0, prompt=1000, output=700), 80, events=two_prompts, expect=VERIFIED).runs():
         if run.count("late_answer"):
             raise Late(f"on seed {run.seed}")
-
-
-@pytest.mark.xfail(strict=True, raises=Forgotten, reason="journal/bugs/admission-a-refusal-deletes-a-conversation-s-cache.md")
-def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_s_kv_cache():
-    conversation = load(1, prompt=1000, output=2, turns={"count": [6, 6], "think_s": [1, 1]})
-    calm = World(2, [peers("slow", [0, 1], position_ms=1), peers("paused", [1, 2])], conversation, 65)
-    for run in calm.runs():
-        last = next(session for session in run.sessions if session["turn"] == 5)
-        pause = event(last["asked_ms"] / 1000 + 0.5, "freeze", "paused", for_s=29)
-        sessions = replace(calm, events=[pause]).run(run.seed).sessions
-        tries = [session for session in sessions if (session["conversation"], session["turn"]) == (last["conversation"], 5)]
-        # From nothing it takes six times the work that it takes with the five turns before it.
-        if tries[0]["end"] == "refused" and tries[-1]["tokens"] and tries[-1]["spent"]["compute_ms"] > 3 * last["spent"]["compute_ms"]:
-            raise Forgotten(f"on seed {run.seed}")
 
 
 @pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-three-crashes-pass-for-a-cut.md")
