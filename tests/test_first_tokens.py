@@ -2,7 +2,16 @@
 
 from dataclasses import replace
 
-from simulated import World, event, load, peers
+from simulated import VERIFIED, World, event, load, peers
+
+
+def test_a_short_prompt_that_is_left_with_slow_peers_has_a_token_or_a_refusal_in_time():
+    layout = {"fast": (50, 0.5), "slow": (100, 25)}
+    holders = [peers(name, [0, 2], 2, step_ms=step, position_ms=row, cache_positions=2048) for name, (step, row) in layout.items()]
+    two_prompts = [{"at_s": at_s, "do": "surge", "sessions": 1, "for_s": 1} for at_s in [1, 10]]
+    for run in World(2, holders, load(0, prompt=1000, output=700), 80, events=two_prompts, expect=VERIFIED).runs():
+        assert not run.count("late_answer"), run.seed
+        assert run.refused and not any(session["routes"] for session in run.refused), f"a prefill was begun in vain on seed {run.seed}"
 
 
 def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_s_kv_cache():

@@ -54,16 +54,6 @@ def test_a_request_that_fits_is_served_while_a_holder_restarts():
     refuses_nobody(*(replace(world, events=[restart, one_more_session(at_s)]) for at_s in [42, 41, 43]))
 
 
-@pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-a-full-swarm-makes-a-short-prompt-long.md")
-def test_a_short_prompt_that_is_left_with_slow_peers_has_a_token_or_a_refusal_in_time():
-    layout = {"fast": (50, 0.5), "slow": (100, 25)}
-    holders = [peers(name, [0, 2], 2, step_ms=step, position_ms=row, cache_positions=2048) for name, (step, row) in layout.items()]
-    two_prompts = [one_more_session(1), one_more_session(10)]
-    for run in World(2, holders, load(0, prompt=1000, output=700), 80, events=two_prompts, expect=VERIFIED).runs():
-        if run.count("late_answer"):
-            raise Late(f"on seed {run.seed}")
-
-
 @pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-three-crashes-pass-for-a-cut.md")
 def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model():
     lost = {"first": [0, 2], "second": [2, 5], "third": [5, 8]}
