@@ -105,6 +105,7 @@ Read these first, in this order.
 | [sole-holders-tested](sole-holders-tested.md) | a sole holder is held to its own earlier answers, and tested after an answer's last token |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
+| [pieces](pieces.md) | a session's replicas on one peer count as one log, so hops can be cut from the start where a loss would need that |
 | [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |
 | [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, but one seed broke 77 promises, and later 270 |
 | [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |

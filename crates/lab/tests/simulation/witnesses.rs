@@ -84,7 +84,7 @@ fn left_by_the_only_hop(setting: &str) -> Story {
     let settings = [&["expect.verified=true", "peers.3.position_ms=0.3", setting], LONG].concat();
     let mut story = Story::following(without_standbys(), &[[0, 8], [0, 4], [4, 8], [0, 4]], &settings);
     story.run_until_delivered(100);
-    assert_eq!(story.session().routes.last().unwrap().chain.len(), 1);
+    assert_eq!(story.server_of(0), story.server_of(7));
     story.strike_server_of(0, Fault::Leave);
     story
 }
@@ -93,7 +93,8 @@ fn left_by_the_only_hop(setting: &str) -> Story {
 fn a_witness_that_is_to_replace_a_leaving_hop_goes_on_while_the_hop_before_it_catches_up() {
     let mut story = left_by_the_only_hop("expect.where_possible=true");
     let (witness, mut delivered) = (story.witnesses()[1].clone(), 100);
-    while story.session().routes.last().unwrap().chain.len() == 1 {
+    let leaver = story.server_of(0);
+    while story.server_of(0) == leaver {
         delivered += 1;
         story.run_until_delivered(delivered);
     }

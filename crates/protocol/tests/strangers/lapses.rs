@@ -226,9 +226,7 @@ fn an_answer_that_is_too_large_for_its_idle_holders_keeps_nobody_out() {
     beside_scattered_losses(|it| assert!(!keeps_newcomers_out(it)));
 }
 
-// Known issue: journal/bugs/verifying-an-answer-hangs-beside-a-holder-of-all-blocks.md
 #[test]
-#[should_panic(expected = "it hangs")]
 fn an_answer_goes_on_whose_holder_of_all_blocks_is_left_alone_in_scattered_ones() {
     assert!(beside_scattered_losses(|_| {}).is_right, "it hangs");
 }
