@@ -6,6 +6,7 @@ mod drafts;
 mod key_order;
 mod newer_markup;
 mod overruled;
+mod picks;
 mod quotations;
 mod spellings;
 mod turns;
