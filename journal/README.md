@@ -38,6 +38,7 @@ Read these first, in this order.
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [finding-a-route](finding-a-route.md) | a newcomer settles for the hops that it has asked, as old adverts always look better |
+| [full-swarms](full-swarms.md) | a deadline by the best holders; true quotes; a late newcomer gives up its grants; conversations go first |
 | [first-tokens](first-tokens.md) | where a slow first token's time goes; longer prompts starve on fast peers; why a half-empty swarm refused |
 | [when-a-swarm-is-full](when-a-swarm-is-full.md) | an estimate from what repairs need, which broke promises in a crowd and is not used |
 | [refusals](refusals.md) | refusals that say why and until when, which are not used |

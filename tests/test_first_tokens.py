@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from simulated import VERIFIED, World, event, load, peers
+from simulated import VERIFIED, World, clients, event, load, peers
 
 
 def test_a_short_prompt_that_is_left_with_slow_peers_has_a_token_or_a_refusal_in_time():
@@ -25,3 +25,14 @@ def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_
         assert tries[0]["end"] == "refused" and tries[-1]["tokens"], run.seed
         # From nothing it takes six times the work that it takes with the five turns before it.
         assert tries[-1]["spent"]["compute_ms"] <= 3 * last["spent"]["compute_ms"], run.seed
+
+
+def test_a_crowd_of_prompts_is_served_in_time_or_refused_before_it_is_begun():
+    stages = [peers(f"stage{index}", [index, index + 1], 3, step_ms=10, position_ms=3) for index in range(4)]
+    crowd = World(4, stages, load(40, prompt=1500, output=10), 150, warmup_s=30, clients=[clients(200)], expect=VERIFIED)
+    for run in map(crowd.run, range(1, 4)):
+        served = [session for session in run.sessions if session["tokens"]]
+        in_vain = [session for session in run.refused if session["routes"]]
+        assert not run.count("late_answer") and len(in_vain) <= 4, run.seed
+        # Newcomers that keep parts of chains see each other's promises as queues, and about 30 are served.
+        assert len(served) >= 33, run.seed
