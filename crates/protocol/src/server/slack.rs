@@ -22,7 +22,7 @@ pub(super) enum Patience {
     Spent,
 }
 
-/// When witnesses' steps become more urgent. An entry that is out of date is dropped when its time comes, which is within a slack.
+/// When witnesses' steps become more urgent. An entry that is out of date is dropped once it is the first, which is within a slack.
 #[derive(Default)]
 pub(super) struct SlackTimers(BinaryHeap<Reverse<(Time, ReplicaId)>>);
 
@@ -45,10 +45,14 @@ impl SlackTimers {
 }
 
 impl Server {
-    /// Makes the steps of witnesses more urgent as their slack runs out.
+    /// Makes the steps of witnesses more urgent as their slack runs out. Steps that have been computed wake nobody.
     pub(super) fn hurry_witnesses(&mut self, now: Time) {
-        while self.slack_timers.wake().is_some_and(|at| at <= now) {
-            let Reverse((at, id)) = self.slack_timers.0.pop().expect("just seen");
+        while let Some(&Reverse((at, id))) = self.slack_timers.0.peek() {
+            let is_set = |it: &Replica| [Patience::Gathering(at), Patience::Ripe(at)].contains(&it.patience);
+            if now < at && self.table.live.get(&id).is_some_and(|it| is_set(it)) {
+                return;
+            }
+            self.slack_timers.0.pop();
             let Some(replica) = self.table.live.get_mut(&id) else { continue };
             replica.patience = match (replica.patience, replica.slack()) {
                 (Patience::Gathering(due), Some(slack)) if due == at => {

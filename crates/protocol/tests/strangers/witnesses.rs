@@ -41,6 +41,15 @@ fn a_witness_computes_the_steps_that_come_close_together_as_one_and_within_its_s
 }
 
 #[test]
+fn a_witness_that_has_computed_its_step_is_not_woken_at_the_end_of_its_slack() {
+    let (mut bench, spec) = witness();
+    let slack_end = bench.now + Duration::from_millis(SLACK_MS.into());
+    bench.say(CLIENT, inputs(spec.id, rows(&[1; 2], 1, 0)));
+    assert_eq!(receipts(&bench.wait(f32::from(SLACK_MS) / 2e3)), [2]);
+    assert!(bench.peer.poll_timeout().is_some_and(|wake| wake > slack_end + Duration::from_millis(1)));
+}
+
+#[test]
 fn a_witness_does_not_put_off_a_step_that_its_client_asks_after() {
     let (mut bench, spec) = witness();
     bench.say(CLIENT, inputs(spec.id, rows(&[1; 2], 1, 0)));
