@@ -109,6 +109,7 @@ Read these first, in this order.
 | [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, but one seed broke 77 promises, and later 270 |
 | [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
+| [rounds](rounds.md) | confirming a few tokens at a time: fewer receipts, batches and wake-ups, for an even delay |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |

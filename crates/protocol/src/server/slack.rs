@@ -36,6 +36,10 @@ impl SlackTimers {
         let Some(slack) = replica.slack().filter(|_| replica.backlog() > 0) else { return };
         if replica.is_asked_for() {
             replica.patience = Patience::Spent;
+        } else if replica.patience == Patience::Unused && replica.backlog() > 1 {
+            // Steps that come together have been gathered by their client.
+            replica.patience = Patience::Ripe(now + slack);
+            self.0.push(Reverse((now + slack, replica.spec.id)));
         } else if replica.patience == Patience::Unused {
             let until = now + slack.mul_f32(GATHERING);
             replica.patience = Patience::Gathering(until);

@@ -15,7 +15,7 @@ const SLACK_MS: u16 = 90;
 fn witness() -> (Bench, ReplicaSpec) {
     let mut bench = Bench::new();
     let spec = bench.spec(1000, REPAIR);
-    let receipts = Some(Receipting { from: 0, slack_ms: Some(SLACK_MS) });
+    let receipts = Some(Receipting { from: 0, slack_ms: Some(SLACK_MS), round_ms: 0 });
     let spec = ReplicaSpec { demand: Demand { length: 1, ..spec.demand }, receipts, ..spec };
     let spec = bench.start(CLIENT, spec, 1).unwrap();
     bench.wait(1.0);

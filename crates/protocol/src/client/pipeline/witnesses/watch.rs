@@ -39,7 +39,7 @@ impl Pipeline {
         let since = since.filter(|_| !self.state.is_broken())?;
         // A hop's receipt for a draft comes a trip later, when that is known to be right.
         let usual = from_ms(progress.pace_ms) + WITNESS_SLACK + shared.lag.slack() / 2;
-        let overdue_at = since.max(self.witnesses.moved_at) + usual;
+        let overdue_at = (since.max(self.witnesses.moved_at) + usual).max(released.due + WITNESS_SLACK);
         if self.witnesses.poller.due(overdue_at) <= now {
             match shared.budget.next_poll(now) {
                 Some(turn) => {
