@@ -2,7 +2,7 @@
 //! message of receipts for each round, and a hop sends as few receipts. `journal/rounds.md` has the figures.
 //!
 //! Each token reaches its user later by the same *delay*, so the stream keeps the route's rhythm. A token spends that time waiting for
-//! the rest of its round, and what is left of it at the gate. The delay grows slowly from nothing. A pause of the route is taken out of it,
+//! the rest of its round, and what is left of it at the gate. The delay grows slowly from nothing. A long pause of the route is taken out of it,
 //! which shortens that pause for the user. It is given up whenever the route waits for a confirmation.
 
 use std::time::Duration;
@@ -10,13 +10,15 @@ use std::time::Duration;
 use super::Pipeline;
 use crate::Time;
 use crate::client::progress::{Progress, WINDOW};
-use crate::limits::{LONGEST_ROUND, NOTABLE_PAUSE, NOTICE_AFTER, ROUND_POSITIONS, WITNESS_SLACK};
+use crate::limits::{LONGEST_ROUND, NOTICE_AFTER, ROUND_POSITIONS, WITNESS_SLACK};
 use crate::time::from_ms;
 
 /// After its first so many tokens, an answer is delayed by one for each so many more. One that its reader stops takes under 6% longer.
 const TOKENS_TO_EARN_ONE: f32 = 16.0;
 /// While the delay grows, the stream is slower by this share.
 const GROWTH: f32 = 0.125;
+/// Only what a pause has beyond this is taken out of the delay. A busy swarm has many short ones, and needs its rounds most.
+const BORNE_PAUSE: Duration = Duration::from_secs(1);
 /// The weight of a new timing of the witnesses.
 const NEWEST_LAG: f32 = 0.25;
 
@@ -31,6 +33,8 @@ pub(super) struct Rounds {
     lag: Duration,
     /// The end of the round that they are being timed on, and when they were sent it.
     timed: Option<(u32, Time)>,
+    /// Where holders are so few, one that is lost takes the receipts that it has kept with it, and there may be none to give them again.
+    has_had_sole_holder: bool,
 }
 
 /// The tokens that the witnesses have yet to be sent.
@@ -54,17 +58,17 @@ impl Rounds {
 
     /// Gives up the delay, and ends the round.
     pub fn hurry(&mut self) {
-        *self = Rounds { picked: self.picked, lag: self.lag, ..Rounds::default() };
+        (self.delay, self.told, self.open, self.timed) = Default::default();
     }
 
-    fn on_token(&mut self, now: Time, progress: &Progress<'_>, has_sole_holder: bool) -> Time {
+    fn on_token(&mut self, now: Time, progress: &Progress<'_>) -> Time {
         let (pace, gap) = (from_ms(progress.pace_ms), now - std::mem::replace(&mut self.picked, now));
         let is_last_input = progress.length() >= progress.request.reach(progress.most_room);
-        let pause = gap.saturating_sub(pace + pace.max(NOTABLE_PAUSE));
+        let pause = gap.saturating_sub(pace + BORNE_PAUSE);
         self.delay = match () {
-            () if is_last_input || has_sole_holder => Duration::ZERO,
+            () if is_last_input || self.has_had_sole_holder => Duration::ZERO,
             () if !pause.is_zero() => self.delay.saturating_sub(pause),
-            () => longest_delay(progress).min(self.delay + gap.mul_f32(GROWTH)),
+            () => longest_delay(progress).min(self.delay + gap.min(pace).mul_f32(GROWTH)),
         };
         // The witnesses work on a token's position while the route does, and so have had a trip by the time that it is picked.
         let hold =
@@ -119,8 +123,8 @@ impl Pipeline {
     /// Enters the token that a verified session has just picked in a round, and says when its user should have it.
     pub fn schedule(&mut self, now: Time, progress: &Progress<'_>) -> Time {
         let told = self.rounds.told;
-        // A sole holder that is lost would take the receipts that it has kept with it, and nobody else could give them.
-        let due = self.rounds.on_token(now, progress, !self.replicas.sole.is_empty());
+        self.rounds.has_had_sole_holder |= !self.replicas.sole.is_empty();
+        let due = self.rounds.on_token(now, progress);
         if self.rounds.told != told {
             self.reconcile_at = now;
         }

@@ -24,7 +24,10 @@ impl Pipeline {
             return None;
         }
         let released = progress.released;
-        let step = (released.position, self.replicas.iter().filter(|it| owes(it, released.position)).count());
+        // The receipts that a hop has kept for a round say nothing of where that is.
+        let is_owing =
+            |it: &&Replica| owes(it, released.position) && (it.is_witness() || released.due <= now);
+        let step = (released.position, self.replicas.iter().filter(is_owing).count());
         let (position, owing) = std::mem::replace(&mut self.witnesses.step, step);
         if step.0 > position {
             self.let_next_witnesses_in(now, progress);
