@@ -142,7 +142,7 @@ fn a_witness_that_is_a_few_trips_behind_takes_no_replay_s_share_of_the_downlink(
             let mut spec = bench.spec(length, claim);
             (spec.open.as_mut().unwrap().span.start, spec.demand.rank) =
                 (2, if claim == REPAIR { u64::MAX } else { 0 });
-            spec.receipts = Some(Receipting { from: 0, slack_ms });
+            spec.receipts = Some(Receipting { from: 0, slack_ms, round_ms: 0 });
             let status = bench.give(node(client), &spec).unwrap();
             let (values, hash) = (vec![1.0; MODEL.info().width].into(), first_hash(2));
             bench.say(node(client), inputs(spec.id, Rows { values, hash, ..tokens(1, 0..1) }));
