@@ -4,3 +4,54 @@
 
 Verified, the main job's slowest sessions have routes across regions for most of their time. **Why do they leave home, and where do witnesses and spares take what hops need?**
 A third of the job has only one or two rigs a block in a region, and so crosses regions for other reasons. The whole job needs about 80 cores as processes, and over an hour as a simulation. So it runs on machines.
+
+## Where the time goes
+
+All are real processes on virtual machines of 8 cores, each with about 30 peers and their region's clients, and with emulated delays and links. The scenario is `lanternfish.toml` with `verified` and `where_possible`,
+and no drafts. [The limit](verified-roofline.md) on pace is 246 ms, and an idle chain takes 293.
+
+| half, 90%, 99%, the last | b340d32f, seeds 7201 to 7203, 20 machines | bd3898c7, seed 31001, 24 machines, `--hashed` |
+| --- | --- | --- |
+| pace, ms | 371, 414, **520**, 686; 376, 424, **520**, 686; 354, 388, **479**, 579 | 357, 426, **599**, 851 |
+| first token, s | 2.4, 5.1, 13.9, 22.9; 2.5, 4.8, 9.6, 16.9; 2.3, 4.6, 9.2, 14.8 | 2.5, 5.4, 10.6, 19.3 |
+| a trip, ms: computing, queues, uplinks, distance and the rest | 128, 47, 19, 172 | 128, 44, 18, 146 in the quicker half |
+| the same for the slowest | 146, 64, 21, 325 | 151, 52, 21, 389 |
+| their time with a route across regions | 80 to 92% | 69%, against 6% in the quicker half |
+| refused | 1.0%, 0.6%, 0.3% | 0.3% |
+| other broken promises | none | 4, while one machine's timers were 84 ms late |
+
+Hops have 85% of their blocks on rigs, as at the optimum. Witnesses have 15 to 25% there, for 4%. At 200 s the rigs' KV caches are 70 to 85% full and the desktops' 35 to 45%, so no region lacks room.
+A rig's uplink is half busy: 28% of its rows fill new standbys, 26% keep standbys current, 26% are steps, and 14% are prompts.
+
+## The answer
+
+**They did not leave home for lack of room, or for a price.** A build that logged every plan showed it. A newcomer's first plan had 690 holders to choose from, and next to none of those plans crossed regions.
+The plans after a refusal had far fewer, and the fewer they had, the further they went.
+
+| holders to choose from | under 100 | to 200 | to 300 | to 400 | more |
+| --- | --- | --- | --- | --- | --- |
+| plans | 389 | 815 | 715 | 500 | 1,963 |
+| across regions | 38% | 21% | 15% | 3% | under 1% |
+
+[A guard against crowds of identities](bugs/planner-peers-on-one-machine-are-passed-over.md) had taken the rest away, since several of the session's peers shared a machine. The lab on machines makes that the rule.
+In a real swarm it takes a volunteer with three GPUs, or three peers behind one relay. The simulator gives each peer its own address, which is partly why its tail was so much shorter.
+
+That run was itself spoilt: one machine's timers were 385 ms late and five others' over 50, and it broke 226 promises, with a `pace_p99` of 1,442 ms. The table has only its plans before 205 s.
+
+## What each change gained
+
+One run each, of seed 31001, on 24 machines each. The records of a quarter of the machines were lost, so all four rows have only the sessions of the same 17, which leaves out asia's clients. Their promises could not be checked.
+
+| | pace: half, 90%, 99%, ms | first token: half, 99%, s | routes a session | the worst machine's timers, ms late |
+| --- | --- | --- | --- | --- |
+| bd3898c7 | 355, 425, 585 | 2.4, 10.4 | 6.1 | 84 |
+| tries count only where they have cost time | 351, 431, 546 | 2.6, 11.5 | 5.3 | **369** |
+| and [trailing witnesses leave the downlink to prompts](bugs/admission-a-prompt-shares-a-downlink-with-trailing-witnesses.md) | **334, 372, 406** | **2.2, 8.5** | 4.4 | 26 |
+| and witnesses pay three times as much for a busy peer: not kept | 345, 381, 432 | 2.5, 10.1 | 4.4 | 32 |
+
+The second run had a starved machine, so these do not tell the first two changes apart. The logs do show the first by itself: the median plan had 680 holders, for 300, and 2 to 9% crossed regions, for 17%.
+
+## Wrong guesses
+
+- **That witnesses take the room that hops need, and should go abroad.** They mostly avoid rigs already, and their chains already take 300 ms in distance. The linear program values going abroad at 1 ms.
+- **That a shallower swarm would show the same tail cheaply.** With 32 blocks that are each three times as heavy, the slowest sessions wait for a crowded region's compute, and a run costs nearly as much as a third of the job.
