@@ -21,7 +21,7 @@ and no drafts. [The limit](verified-roofline.md) on pace is 246 ms, and an idle 
 | other broken promises | none | 4, while one machine's timers were 84 ms late |
 
 Hops have 85% of their blocks on rigs, as at the optimum. Witnesses have 15 to 25% there, for 4%. At 200 s the rigs' KV caches are 70 to 85% full and the desktops' 35 to 45%, so no region lacks room.
-A rig's uplink is half busy: 28% of its rows fill new standbys, 26% keep standbys current, 26% are steps, and 14% are prompts.
+A rig's uplink is half busy: 28% of its rows fill replicas in the background, 26% keep standbys current, 25% are steps, and 13% are prompts.
 
 ## The answer
 
@@ -44,7 +44,7 @@ One run each, of seed 31001, on 24 machines each. The records of a quarter of th
 
 | | pace: half, 90%, 99%, ms | first token: half, 99%, s | routes a session | the worst machine's timers, ms late |
 | --- | --- | --- | --- | --- |
-| bd3898c7 | 355, 425, 585 | 2.4, 10.4 | 6.1 | 84 |
+| bd3898c7 | 355, 425, 585 | 2.4, 10.4 | 6.2 | 84 |
 | tries count only where they have cost time | 351, 431, 546 | 2.6, 11.5 | 5.3 | **369** |
 | and [trailing witnesses leave the downlink to prompts](bugs/admission-a-prompt-shares-a-downlink-with-trailing-witnesses.md) | **334, 372, 406** | **2.2, 8.5** | 4.4 | 26 |
 | and witnesses pay three times as much for a busy peer: not kept | 345, 381, 432 | 2.5, 10.1 | 4.4 | 32 |
