@@ -56,7 +56,6 @@ def test_answers_resume_in_time_when_one_of_two_holders_is_back_or_replaced_at_o
     resumes_in_time(replace(world, events=restart), replace(world, events=replacement))
 
 
-@pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/placement-peers-move-away-from-full-blocks.md")
 def test_no_peer_moves_away_from_blocks_whose_other_holders_lack_room_for_its_answers():
     alike = {"step_ms": 50, "position_ms": 0.05, "load_s": 0.2, "up_mbit": 500}
     holders = [
