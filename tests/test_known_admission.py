@@ -93,7 +93,6 @@ def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_t
             raise Late(f"{min(waits)} ms at the least, on seed {run.seed}")
 
 
-@pytest.mark.xfail(strict=True, raises=Evicted, reason="journal/bugs/admission-a-short-cut-costs-an-answer-its-room.md")
 def test_an_answer_near_its_end_keeps_its_room_through_a_cut_of_twenty_seconds():
     users = [clients(), clients(name="cut off", regions=[0, 1])]
     holder = peers("holder", [0, 2], step_ms=5, cache_positions=4096)
