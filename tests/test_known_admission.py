@@ -49,7 +49,6 @@ def test_nobody_is_refused_while_distant_holders_are_idle():
     refuses_nobody(world)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-with-room-after-a-loss.md")
 def test_a_request_that_fits_is_served_while_a_holder_restarts():
     # Either holder has room for eight such sessions.
     holders = [peers(name, [0, 12], step_ms=20, cache_positions=8192) for name in ["restarted", "other"]]
