@@ -81,7 +81,6 @@ def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_
             raise Forgotten(f"on seed {run.seed}")
 
 
-@pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-three-crashes-pass-for-a-cut.md")
 def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model():
     lost = {"first": [0, 2], "second": [2, 5], "third": [5, 8]}
     holders = [*(peers(name, span) for name, span in lost.items()), peers("front", [0, 4], 2), peers("back", [4, 8], 2)]
