@@ -38,6 +38,7 @@ Read these first, in this order.
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [finding-a-route](finding-a-route.md) | a newcomer settles for the hops that it has asked, as old adverts always look better |
 | [first-tokens](first-tokens.md) | where a slow first token's time goes; longer prompts starve on fast peers; why a half-empty swarm refused |
+| [busy-beside-room](busy-beside-room.md) | a full uplink has room a second later, so newcomers wait for it; small peers fill thin blocks |
 | [when-a-swarm-is-full](when-a-swarm-is-full.md) | an estimate from what repairs need, which broke promises in a crowd and is not used |
 | [refusals](refusals.md) | refusals that say why and until when, which are not used |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |

@@ -37,7 +37,6 @@ def first_token_ms(session):
     return session["tokens"][0][2] - session["asked_ms"]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-beside-idle-holders-further-away.md")
 def test_nobody_is_refused_while_distant_holders_are_idle():
     holders = [
         peers("front", [0, 8], 3, step_ms=0.7),
