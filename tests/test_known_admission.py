@@ -37,7 +37,6 @@ def first_token_ms(session):
     return session["tokens"][0][2] - session["asked_ms"]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-beside-idle-holders-further-away.md")
 def test_nobody_is_refused_while_distant_holders_are_idle():
     holders = [
         peers("front", [0, 8], 3, step_ms=0.7),
@@ -49,7 +48,6 @@ def test_nobody_is_refused_while_distant_holders_are_idle():
     refuses_nobody(world)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-with-room-after-a-loss.md")
 def test_a_request_that_fits_is_served_while_a_holder_restarts():
     # Either holder has room for eight such sessions.
     holders = [peers(name, [0, 12], step_ms=20, cache_positions=8192) for name in ["restarted", "other"]]
@@ -82,7 +80,6 @@ def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_
             raise Forgotten(f"on seed {run.seed}")
 
 
-@pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-three-crashes-pass-for-a-cut.md")
 def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model():
     lost = {"first": [0, 2], "second": [2, 5], "third": [5, 8]}
     holders = [*(peers(name, span) for name, span in lost.items()), peers("front", [0, 4], 2), peers("back", [4, 8], 2)]
@@ -93,7 +90,6 @@ def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_t
             raise Late(f"{min(waits)} ms at the least, on seed {run.seed}")
 
 
-@pytest.mark.xfail(strict=True, raises=Evicted, reason="journal/bugs/admission-a-short-cut-costs-an-answer-its-room.md")
 def test_an_answer_near_its_end_keeps_its_room_through_a_cut_of_twenty_seconds():
     users = [clients(), clients(name="cut off", regions=[0, 1])]
     holder = peers("holder", [0, 2], step_ms=5, cache_positions=4096)
