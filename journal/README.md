@@ -28,6 +28,7 @@ Read these first, in this order.
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
 | [verified-roofline](verified-roofline.md) | the limit on pace is the same with witnesses, if those take the peers that hops do not want |
+| [verified-pace](verified-pace.md) | where the verified main job's time goes, why its slowest sessions went abroad, and what stands in the way |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
 | [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled; having them read the standby before them cost long contexts too much |
 | [bytes-a-token](bytes-a-token.md) | the roofline of bytes, and where the rest goes; no lever saves any without longer pauses |
@@ -40,6 +41,7 @@ Read these first, in this order.
 | [finding-a-route](finding-a-route.md) | a newcomer settles for the hops that it has asked, as old adverts always look better |
 | [full-swarms](full-swarms.md) | a deadline by the best holders; true quotes; a late newcomer gives up its grants; conversations go first |
 | [first-tokens](first-tokens.md) | where a slow first token's time goes; longer prompts starve on fast peers; why a half-empty swarm refused |
+| [busy-beside-room](busy-beside-room.md) | a full uplink has room a second later, so newcomers wait for it; small peers fill thin blocks |
 | [when-a-swarm-is-full](when-a-swarm-is-full.md) | an estimate from what repairs need, which broke promises in a crowd and is not used |
 | [refusals](refusals.md) | refusals that say why and until when, which are not used |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
