@@ -20,7 +20,19 @@ All are simulated and verified, with the real transport, drafts and churn. Each 
 | *longer* | the same | 36 such slots, with prefixes of 4,096 |
 | *agents* | 49 for 24 blocks, of which 19 have fibre | 26 conversations that grow from 12,000 tokens to 30,000. Unverified, 432 |
 
-RESULTS
+| late first tokens / refused / tokens a second | before, on seeds 1 to 3 | after, on seeds 11 and 12 |
+| --- | --- | --- |
+| *chats* | 52 / 105 / 201, 24 / 35 / 285, 55 / 73 / 251 | 0 / 12 / 348, 0 / 14 / 365 |
+| *one-offs* | 30 / 76 / 111, 48 / 72 / 117, 68 / 44 / 130 | 0 / 36 / 159, 0 / 43 / 162 |
+| *agents* | 33 / 117 / 234, 35 / 46 / 237, 32 / 26 / 241 | 0 / 55 / 316, 0 / 44 / 312 |
+| agents with 48 blocks, one seed | 42 / 74 / 159 | 0 / 105 / 220 |
+
+| the same, on seed 11 | before | after |
+| --- | --- | --- |
+| *longer* | 79 / 9 / 65 | 0 / 140 / 72 |
+| *chats* on peers that compute two to five times more slowly, with 36 slots | 18 / 0 / 153 | 0 / 13 / 154 |
+| *agents* with uplinks half as fast, before grants were given up | 25 / 10 / 172 | 0 / 24 / 214 |
+| *one-offs* unverified, with 120 slots | 16 / 30 / 260 | 0 / 22 / 271 |
 
 ## What each change gained
 
@@ -46,7 +58,7 @@ A prefill that was *thrown away* was begun, and refused at 28 s.
 | --- | --- | --- | --- | --- |
 | before | 65 | 79 | 9 | |
 | all but giving up grants | 41 | 0 | 235 | 71 |
-| that, and only prompts of half the compute are due | 69 | 36 | 126 | |
+| or only prompts of half the compute are due | 69 | 36 | 126 | |
 | or peers believe everybody | 32 | 0 | 343 | 4 |
 | or a promise that is not believed is still quoted its queue | 40 | 0 | 234 | 56 |
 | grants are given up once they have been held for 0.5 s | 82 | 0 | 115 | 25 |
@@ -70,11 +82,13 @@ The backlog of 4 s gained nothing beside the last row's rule, and tripled the re
 | --- | --- |
 | A peer's load stands in for a missing quote | 147 for 134 in *one-offs*, but `friends-defaults` refused 12% for 7% |
 | Witnesses pay for the room that they take, or for a fast uplink | 274 to 299 in *agents*, against 300 without |
+| The deadline counts only rows | Where one step takes 5 s, a healthy swarm refused prompts of 50 rows |
 | Every peer extends the lapse by its whole busy share | It changed calm swarms too, and a cut between distant peers was called `capacity` on one seed in 70 |
 
 ## What it costs
 
 - `friends-defaults` refuses 3 to 7% where it refused 0 to 3%, for the same output. Those prompts take under 10 s on its best holders, and would have been late.
+- The unverified *one-offs* had 3 long waits before, and 4, 8 and 10 in three forms of these changes. That was not traced.
 - Adverts are believed. Strangers who claim great speed and no room can have prompts refused that only slow peers would take.
 
 ## What is left

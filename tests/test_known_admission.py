@@ -2,8 +2,7 @@
 
 from dataclasses import replace
 
-import pytest
-from simulated import PROMISED_WAIT_MS, VERIFIED, World, clients, event, load, longest_wait, peers
+from simulated import PROMISED_WAIT_MS, World, clients, event, load, longest_wait, peers
 
 
 class Refused(Exception):
