@@ -54,10 +54,24 @@ Failed seeds of `relay lab fuzz --liars --where-possible --drafts`, and in brack
 | `--unequal --cache-ends` | 0..1000 | 17 (5) | 10 (0) | 9 (0) |
 | `--cache-ends` | 0..3000 | 11 (1) | 15 (0) | 10 (0) |
 
-Most of the rest are [a dispute that is called a repair](bugs/notices-a-dispute-passes-for-a-repair.md).
+Those seeds guided the work. These are fresh, and were run once [a question's notice](bugs/notices-a-question-passes-for-a-repair.md) had been mended too:
+
+| further flags | seeds | before | without that mend | now |
+| --- | --- | --- | --- | --- |
+| `--unequal` | 100000..105000 | 29 (0) | 34 (0) | 25 (0) |
+| `--unequal --cache-ends` | 100000..102000 | 21 (8) | 14 (0) | 1 (0) |
+
+So pieces pay where KV caches are tight. Elsewhere the seeds that fail are mostly disputes, which are [called repairs](bugs/notices-a-dispute-passes-for-a-repair.md) or
+[let newcomers pass](bugs/admission-a-newcomer-passes-a-verified-answer-that-lacks-a-holder.md), and 25 for 29 is within chance. Two of the 25 have [a false route](bugs/notices-a-verified-token-comes-through-a-hop-that-is-not-shown.md), and none of the 29.
+
+Seed 103863 has a wrong token, in blocks that were named as unverified. It is a follow-up that inherited a sole holder's lie from its earlier turn's KV cache, as the trace shows. The fuzzer excuses that only
+if the session reported cached tokens, and this one did not, since other hops had to replay. The fuzzer was left as it is.
+
+Ordinary sessions change too, where two hops follow each other on one peer. One seed of a third of the main job, unverified, gave 2,143 tokens a second for 2,135, a median pace of 325 ms for 317, and a 99th percentile of 413 for 413.
 
 ## What is left
 
 - [Rows that all three of their keepers lack](bugs/verifying-forgotten-rows-are-needed.md) are computed again while tokens wait, and never for a reader in the background.
 - [A hop that began beside three holders is whole](bugs/verifying-two-losses-make-a-sound-hop-replay.md).
+- A client from before this change does not read `old_rows`. If it needs forgotten rows, it takes their source for stuck.
 - The planner still prices each piece's step as if its row were sent, which counts a little against a large peer on a thin uplink.
