@@ -108,6 +108,8 @@ Read these first, in this order.
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
 | [pieces](pieces.md) | a session's replicas on one peer count as one log, so hops can be cut from the start where a loss would need that |
 | [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |
+| [two-of-three](two-of-three.md) | second spares for the loss of two peers, and why witnesses neither spread by pairs nor leave stragglers |
+| [kv-copies](kv-copies.md) | when copying a KV cache would beat a replay, and the least wait without it |
 | [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, but one seed broke 77 promises, and later 270 |
 | [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |

@@ -212,3 +212,11 @@ fn few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together() 
     let late = Vec::from_iter(runs.map(|run| run.count(Breach::LongWait)));
     assert!(late.iter().sum::<usize>() <= late.len(), "{late:?}");
 }
+
+/// Beside far slower holders, sessions still take both. They then need second spares.
+#[test]
+fn a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops() {
+    let slower =
+        include_str!("known_issues/worlds/verified-herd.toml").replace("step_ms = 3.5", "step_ms = 10");
+    runs(&slower).take(2).for_each(|run| run.must_not(Breach::LongWait, "a session waited too long"));
+}
