@@ -87,7 +87,8 @@ The backlog of 4 s gained nothing beside the last row's rule, and tripled the re
 
 ## What it costs
 
-- `friends-defaults` refuses 3 to 7% where it refused 0 to 3%, for the same output. Those prompts take under 10 s on its best holders, and would have been late.
+- `friends-defaults` refuses 3 to 7% where it refused 0 to 3%, for the same output. Those prompts take under 10 s on its best holders, and many were probably late before.
+  Beside the other changes of its day, second spares among them, three seeds refused 8, 10 and 14%, at 26 to 31 tokens a second. Which change adds that was not traced.
 - The unverified *one-offs* had 3 long waits before, and 4, 8 and 10 in three forms of these changes. That was not traced.
 - Adverts are believed. Strangers who claim great speed and no room can have prompts refused that only slow peers would take.
 
