@@ -89,6 +89,7 @@ The backlog of 4 s gained nothing beside the last row's rule, and tripled the re
 
 - `friends-defaults` refuses 3 to 7% where it refused 0 to 3%, for the same output. Those prompts take under 10 s on its best holders, and many were probably late before.
   Beside the other changes of its day, second spares among them, three seeds refused 8, 10 and 14%, at 26 to 31 tokens a second. Which change adds that was not traced.
+  So a prompt's compute now counts twice towards its deadline. In an earlier form that refused 0 to 3% there, and left *longer* 36 late first tokens. The first two tables are from before that.
 - The unverified *one-offs* had 3 long waits before, and 4, 8 and 10 in three forms of these changes. That was not traced.
 - Adverts are believed. Strangers who claim great speed and no room can have prompts refused that only slow peers would take.
 
