@@ -23,11 +23,11 @@ struct Limits {
 
 /// Each share is well below that at which a peer refuses newcomers or first spares.
 const TO_BEGIN: Limits =
-    Limits { pause_ms: 1500.0, steady_share: 0.35, owed_ms: 4000.0, rows_share: 0.7, cache_share: 0.5 };
+    Limits { pause_ms: 1500.0, steady_share: 0.25, owed_ms: 4000.0, rows_share: 0.7, cache_share: 0.5 };
 /// Filling one costs a history, so they are not given up as readily.
 const TO_KEEP: Limits = Limits {
     pause_ms: 750.0,
-    steady_share: 0.45,
+    steady_share: 0.35,
     owed_ms: f32::INFINITY,
     rows_share: 0.85,
     cache_share: 0.7,
