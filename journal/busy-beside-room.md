@@ -27,7 +27,7 @@ One run each. Refusals are those of the whole run, and their share that of the s
 | --- | --- | --- | --- | --- | --- |
 | before | 25, 4.7% | 11,970 | 370 / 574 | 3.8 / 13.1 | 1,972 |
 | newcomers wait, and leave out the full | 1, 0% | 12,538 | 376 / 566 | 3.8 / 14.2 | 1,969 |
-| that, and small peers fill thin blocks, until 194 s of 210 | 0 | 5,590, for about 8,000 | | | |
+| that, and small peers fill thin blocks | 0 | 6,729 | 354 / 516 | 3.1 / 12.9 | 2,037 |
 
 *Brief* is really overloaded in ten blocks. On seed 1 it refused 33% before and 18% with the first change, at 677 and 676 tokens a second. Its median first token went from 4.5 to 5.4 s, as those who had been refused now wait.
 The small world refused 47 to 84%, and now nobody, on two seeds, verified or not.
