@@ -45,3 +45,33 @@ A session does not say that it has taken tokens back. It asks for an earlier pos
 
 A false row must not end an answer, fail it or make it draw a number again. So those draws wait for their row's confirmation too, and the chain is given an end token meanwhile. It cannot be left without one, since nothing is taken back while a pick is under way.
 `Client::steer` still asks only about confirmed rows, since its callers cannot take a choice back.
+
+## What it gains
+
+The same swarm, with the two builds in turn on the fresh seeds 11, 12 and 13. These are all the runs, in seconds. A seed's answers were the same in every cell.
+
+```sh
+scripts/measure-requests.py --model SmolLM2-135M-Instruct.Q4_1.gguf --blocks 30 --tokens 40 --rounds 1 --seed 11
+```
+
+| verified | lookup, before | lookup, after | no drafts, before | no drafts, after |
+| --- | --- | --- | --- | --- |
+| a call of one tool | 4.9, 5.5, 5.4 | **3.2, 3.3, 2.6** | 5.2, 5.6, 5.4 | 5.4, 5.8, 5.2 |
+| an edit, with tools on offer | 5.2, 5.9, 6.2 | 4.9, **3.1**, 5.4 | 5.3, 6.1, 6.7 | 6.0, 6.0, 5.8 |
+| a schema of 3 properties | 5.2, 5.2, 5.6 | **4.2, 4.3, 4.0** | 5.3, 5.3, 5.7 | 5.0, 5.6, 5.0 |
+| an edit, with log probabilities | 5.2, 5.3, 5.7 | **2.7**, 4.3, **3.5** | 5.4, 5.3, 5.9 | 4.1, 4.5, 4.2 |
+| prose, with log probabilities | 5.2, 5.1, 5.7 | 3.9, 4.4, 4.0 | 5.2, 5.0, 5.3 | 4.5, 4.3, 4.3 |
+
+The ring's gain by itself shows in unverified prose with log probabilities and no drafts: 4.7, 4.8 and 4.8 s became 4.1, 4.2 and 3.9.
+
+**The cost** is that a witness now gathers its steps, as in any session, so the last token is confirmed later. With the seeded model, a verified answer of 4 tokens under a schema took 644, 652 and 629 ms, for 520, 572 and 499.
+
+**A false lead.** Some answers with long prompts had no drafts at all, in both builds. A client that waits for a core sends none while it has standbys, and the peers' prefills had shared the gateway's. With a core for the gateways, which the script now gives them, the drafts came.
+
+## What is left
+
+- **Tools and formats have no ring**, which costs them a quarter where all nodes are equally far apart, and more where the client is further away.
+- **Each number that is [drawn again](drawing-again.md) takes a new session.** An answer that was made for that took a quarter longer than one under another schema.
+- **A request runs 16 sessions at once**, so 64 embeddings take four rounds.
+- **An answer on a sole holder waits for [a last test](sole-holders-tested.md).** That was not timed again, and stays, since it stops wrong answers from ending normally.
+- With `seeded:12` and no delay, no API, stream or stop string cost more than the noise, of about 40 ms an answer. That includes a stored response's two copies, on this machine's disk. A grammar took about 1 ms a token.

@@ -165,8 +165,13 @@ def swarm(args: argparse.Namespace) -> Iterator[tuple[Any, list[str]]]:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
         environment |= {"XDG_CACHE_HOME": home, "XDG_STATE_HOME": home, "RELAY_MODEL": args.model}
 
+        # A client that waits for a core sends no drafts, so no peer's prefill may share one with it.
+        *others, last = map(str, sorted(os.sched_getaffinity(0)))
+
         def start(machine: Any, arguments: list[str], until: str) -> Json:
-            process = subprocess.Popen([*machine.prefix, args.relay, "--json", "--quiet", *arguments], env=environment, stdout=subprocess.PIPE)
+            cores = ",".join(others) if arguments[0] == "serve" and others else last
+            command = [*machine.prefix, "taskset", "-c", cores, args.relay, "--json", "--quiet", *arguments]
+            process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE)
             internet.processes.append(process)
             for event in map(json.loads, process.stdout or []):
                 if event["event"] == "listening":
