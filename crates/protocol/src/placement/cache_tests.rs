@@ -29,9 +29,9 @@ fn a_peer_closes_a_hole_at_once_although_only_it_can_cache_a_session() {
 }
 
 #[test]
-fn for_less_than_a_hole_it_moves_only_if_its_sessions_fit_twice_in_a_holder_that_stays() {
+fn for_less_than_a_hole_it_moves_only_if_its_sessions_fit_in_a_holder_that_stays() {
     let (front, back) = (Span::new(0, 6), Span::new(6, 12));
-    let cases = [(SMALL / 2, back), (SMALL / 2 + 1, front)];
+    let cases = [(SMALL, back), (SMALL + 1, front)];
     for (seed, (limit, span)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
         let mut swarm = Swarm::new(12, seed);
         let [lost, _] = [back; 2].map(|it| add(&mut swarm, LARGE, Holding::Pinned(it)));
@@ -54,6 +54,21 @@ fn a_large_peer_joins_where_the_only_holder_is_small() {
         add(&mut swarm, SMALL, Holding::Pinned(Span::new(6, 12)));
         let joiner = add(&mut swarm, LARGE, Holding::Any(6));
         assert_eq!(swarm.served(joiner), Span::new(6, 12), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_small_peer_joins_the_blocks_with_least_cache_although_no_holder_has_much_of_it() {
+    let (front, back) = (Span::new(0, 6), Span::new(6, 12));
+    for seed in 0..3 {
+        let mut swarm = Swarm::new(12, seed);
+        for (count, cache_positions, span) in [(9, 2 * SMALL, front), (8, 4 * SMALL, back)] {
+            swarm.cache_positions = cache_positions;
+            (0..count).for_each(|_| _ = swarm.add_peer(0, Holding::Pinned(span)));
+        }
+        swarm.run_for(15.0);
+        let joiner = add(&mut swarm, SMALL, Holding::Any(6));
+        assert_eq!(swarm.served(joiner), front, "seed {seed}");
     }
 }
 
