@@ -46,9 +46,13 @@ These runs had a prototype without the limit on a peer's memory for rows, which 
 | --- | --- | --- | --- |
 | `herd-defaults` 7402 | 168, 0.99 | 170, 1.04 | 178, 1.46 |
 | `herd-defaults` 7403 | 153, 0.98 | | 162, 1.39 |
-| a third of the main job, 9912 | 316, 1.00 | | 333, 1.28 |
+| a third of the main job, 9912 | 316, 1.00 | 333, 1.29 | 333, 1.28 |
 
-So second spares for most hops cost 5 to 6% of the pace, and the threshold is set to spare the main job. An earlier prototype at 0.3 s took 65 long waits in nine fixed losses to none, for up to a quarter more bytes.
+So second spares for a third of the hops cost 5 to 6% of the pace. The higher threshold spares `herd-defaults` that, but not the third, whose regions have so few holders that most pairs look risky.
+All these runs began them on uplinks of which steady streams claimed under 35%, and kept them to 45%. **The limits are now 25% and 35%**, since the third's median rig is at 31% and its median desktop at 47%, where `herd-defaults` has 19% and 27%.
+The first three worlds above still have no long wait. Neither large world has run with those limits, so both the gain and the cost there may be smaller than shown.
+
+An earlier prototype at 0.3 s took 65 long waits in nine fixed losses to none, for up to a quarter more bytes.
 
 ## What was not kept
 

@@ -18,6 +18,6 @@ Such hops now get [second spares](../two-of-three.md) where the uplinks have roo
 The part that is mended has `test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones` there, and
 `a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/witnesses.rs`.
 
-**Cost.** Second spares took 4 to 9% more bytes in the herds, and up to 3% of their median pace.
+**Cost.** Second spares took 4 to 9% more bytes in the herds, and up to 3% of their median pace. They took 5% of a third of the main job's, before they were confined to emptier uplinks. That has not been measured again.
 
 **Known issue.** When several busy peers fail together and uplinks are nearly full, verified sessions can wait 10 to 35 s.
