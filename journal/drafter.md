@@ -103,3 +103,6 @@ from the true text before it. Tokens a trip are computed for idle peers, which t
 | tokens a trip: the least and the most of four or five answers | 1.03 to 1.11 | 1.05 to 1.09 | 1.1 to 1.4 | 1.6 to 2.1 | 1.6 to 2.3 | 1.4 to 3.4 |
 
 [Through real processes](picks-ahead.md), prose and new code were as quick with lookup as without, within the noise, and an edit took half the time. The slowest sessions write prose, so **a run without drafts stands for the default**.
+
+That understates it a little. With these hits and confidences in place of the lab's `drafts.txt`, a verified third of the main job had a pace of 341 / 534 ms at 1.11 tokens a trip, against 370 / 574 without drafts.
+That is one run each, simulated at bd3898c7 on seed 7411, and nearly half of its sessions write JSON, edits or summaries. The lab has no setting for it.

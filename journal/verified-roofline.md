@@ -20,7 +20,7 @@ A third of the job, with 233 peers and 667 sessions, has the same paces. The spl
   Asia's peers then take 36% of the witnesses, but keeping each witness beside its chain costs only 1 ms.
 - **A chain that must stay beside its client is far slower**, in asia, which has a quarter of the sessions and 15% of the peers. That concerns sessions with no ring, such as those with tools, whose trips pass the client.
 
-**The wrong guess** was that the verified limit is about 275 ms. The old program gave that for a twin of every hop *on the same peer's class and load*, which puts half of the rigs' room to work that nobody waits for.
+**It misleads to double each peer's work.** The old program could do that, and gave 275 ms. But that puts half of the rigs' room to work that nobody waits for.
 
 ## What it leaves out
 
