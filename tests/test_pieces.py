@@ -59,10 +59,3 @@ def test_an_answer_goes_on_whose_new_witness_needs_rows_that_both_chains_have_lo
     world = World(12, holders, load(1, prompt=1400, output=600), 18, warmup_s=1, events=faults, expect=PUBLIC, clients=thin, position_bytes=2048)
     for run in world.runs():
         assert not run.refused and max(map(longest_wait, run.sessions)) <= PROMISED_WAIT_MS, f"on seed {run.seed}"
-
-
-def test_two_holders_fill_their_kv_caches_with_verified_answers_which_all_outlive_a_loss():
-    holders = [peers(name, [0, 4], step_ms=10, cache_positions=4096) for name in ["one", "other"]]
-    world = World(4, holders, load(7, prompt=100, output=400), 30, warmup_s=7, events=[event(12, "crash", "one")], expect=PUBLIC)
-    for run in world.runs():
-        assert not run.refused and max(map(longest_wait, run.sessions)) <= PROMISED_WAIT_MS, f"on seed {run.seed}"

@@ -10,8 +10,6 @@
 
 **Fix.** The reserve is a share of what such an answer leaves. Sessions beside it still have room for both their chains after a loss.
 
-That has since become the rule for [all verified sessions](admission-verified-sessions-fill-half-of-two-holders.md).
-
-**Test.** `a_long_verified_answer_on_two_holders_leaves_the_rest_to_other_verified_ones` in `crates/lab/tests/simulation/public_repairs.rs`.
+**Test.** `an_answer_that_two_holders_can_cache_only_once_each_leaves_half_of_the_rest_to_others` in `crates/lab/tests/simulation/public_repairs.rs`.
 
 **Cost.** An answer with no limit that has passed half of the cache may now find newer sessions in the room that it would grow into, as a shorter one always could.

@@ -56,9 +56,9 @@ fn a_verified_answer_with_a_third_holder_to_spare_outlives_any_loss_in_time() {
     }
 }
 
-/// Each is on both holders already, so a loss asks no further room for them.
+/// No reserve could repair the long answer. The short one must have room for both its chains on the holder that a loss leaves.
 #[test]
-fn a_long_verified_answer_on_two_holders_leaves_the_rest_to_other_verified_ones() {
+fn an_answer_that_two_holders_can_cache_only_once_each_leaves_half_of_the_rest_to_others() {
     struct SecondPrompt(Option<usize>, usize);
 
     impl Tap for SecondPrompt {
@@ -78,13 +78,13 @@ fn a_long_verified_answer_on_two_holders_leaves_the_rest_to_other_verified_ones(
         "events=[{ at_s = 0, do = 'surge', sessions = 1, for_s = 0 }, { at_s = 10, do = 'surge', sessions = 1, for_s = 0 }]",
         "peers.0.step_ms=20",
     ];
-    let tokens = [8, 400, 1500].map(|length| {
+    let tokens = [8, 400].map(|length| {
         let story = Story::unstarted(Strategy::default(), &[FRONT, FRONT, BACK, BACK], &settings);
         let mut story = story.tapped(SecondPrompt(None, length)).started();
         story.simulation.run_for(15.0);
         Vec::from_iter(story.judge().0.sessions.iter().map(|it| it.tokens.len()))
     });
-    assert_eq!(tokens, [[800, 5], [800, 5], [800, 0]]);
+    assert_eq!(tokens, [[800, 5], [800, 0]]);
 }
 
 #[test]

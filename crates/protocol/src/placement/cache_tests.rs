@@ -29,9 +29,9 @@ fn a_peer_closes_a_hole_at_once_although_only_it_can_cache_a_session() {
 }
 
 #[test]
-fn for_less_than_a_hole_it_moves_only_if_its_sessions_fit_in_a_holder_that_stays() {
+fn for_less_than_a_hole_it_moves_only_if_its_sessions_fit_twice_in_a_holder_that_stays() {
     let (front, back) = (Span::new(0, 6), Span::new(6, 12));
-    let cases = [(SMALL, back), (SMALL + 1, front)];
+    let cases = [(SMALL / 2, back), (SMALL / 2 + 1, front)];
     for (seed, (limit, span)) in (0..5).flat_map(|seed| cases.map(|case| (seed, case))) {
         let mut swarm = Swarm::new(12, seed);
         let [lost, _] = [back; 2].map(|it| add(&mut swarm, LARGE, Holding::Pinned(it)));

@@ -10,3 +10,10 @@ pub(crate) struct Sessions {
     /// The most positions that any may come to.
     pub limit: u32,
 }
+
+impl Sessions {
+    /// The KV cache that the longest may need. A block's sole holder caches both chains of a verified session, and a peer cannot tell which those are.
+    pub(super) fn room(self) -> u32 {
+        self.limit.saturating_mul(2)
+    }
+}

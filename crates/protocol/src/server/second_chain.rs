@@ -13,6 +13,10 @@ pub(super) fn room(own: u64, others: impl Iterator<Item = u64>, length: u64) -> 
     let mut caches = Vec::from_iter(others.chain([own]));
     caches.sort_unstable();
     let [ref smaller @ .., second, _] = caches[..] else { return None };
+    if smaller.is_empty() {
+        // The holder that is left would cache both chains.
+        return (own == second).then_some(own / 2);
+    }
     let (smaller_cache, places) =
         (smaller.iter().sum::<u64>(), smaller.iter().map(|cache| cache / length).sum::<u64>());
     // A session that fits none of the smaller holders takes no place there from another.
@@ -100,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn two_holders_keep_no_places_since_each_has_every_session_already() {
-        assert_eq!([2048, 8192].map(|own| room(own, [2048].into_iter(), 100)), [None; 2]);
+    fn the_smaller_of_two_holders_keeps_room_for_both_chains() {
+        assert_eq!(room(2048, [8192].into_iter(), 100), Some(1024));
     }
 }

@@ -395,13 +395,7 @@ fn admitted_beside(caches: &[u32], is_full: bool, hears: impl Fn(&Message) -> bo
             }
         }
     }
-    // An even rank is an ordinary session's. Verified ones are on both of two holders, and so need no reserve.
-    let ordinary = Demand { rank: 2, ..demand(500) };
-    std::iter::from_fn(|| {
-        let spec = ReplicaSpec { demand: ordinary, ..bench.spec(500, NEWCOMER) };
-        bench.start(HONEST, spec, 500)
-    })
-    .count()
+    std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count()
 }
 
 #[test]
