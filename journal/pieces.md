@@ -69,6 +69,18 @@ if the session reported cached tokens, and this one did not, since other hops ha
 
 Ordinary sessions change too, where two hops follow each other on one peer. One seed of a third of the main job, unverified, gave 2,143 tokens a second for 2,135, a median pace of 325 ms for 317, and a 99th percentile of 413 for 413.
 
+## What seams cost
+
+**They are not free where peers are short of compute.** `friends-defaults` has about three laptops a block, so most hops are cut. Simulated, with seams switched off and on in one build:
+
+| seeds 2 to 5 | tokens a second | median pace, ms |
+| --- | --- | --- |
+| no seams | 35.1, 30.0, 32.1, 32.7 | 173, 201, 194, 186 |
+| seams | 28.9, 25.2, 28.1, 28.7 | 211, 241, 220, 203 |
+
+Switching off rounds, second spares or the new limit on moves changed next to nothing there. The likely cause, which was not traced, is that each piece waits for a batch of its own.
+A batch could pass one piece's rows to the next as it goes. The cost is kept, since without seams answers hang.
+
 ## What is left
 
 - [Rows that all three of their keepers lack](bugs/verifying-forgotten-rows-are-needed.md) are computed again while tokens wait, and never for a reader in the background.

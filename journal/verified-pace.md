@@ -55,3 +55,7 @@ The second run had a starved machine, so these do not tell the first two changes
 
 - **That witnesses take the room that hops need, and should go abroad.** They mostly avoid rigs already, and their chains already take 300 ms in distance. The linear program values going abroad at 1 ms.
 - **That a shallower swarm would show the same tail cheaply.** With 32 blocks that are each three times as heavy, the slowest sessions wait for a crowded region's compute, and a run costs nearly as much as a third of the job.
+
+## With all the changes
+
+**Does the verified main job now keep its promises at full size, and how near is it to its targets?** One machine cannot run it. Seeds 33001 to 33003 were named beforehand, each for 32 machines, with the seeded model.

@@ -12,6 +12,10 @@ class LeftIdle(Exception):
     pass
 
 
+class Refused(Exception):
+    pass
+
+
 @pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/verifying-two-losses-make-a-sound-hop-replay.md")
 def test_a_sound_hop_goes_on_when_both_other_holders_of_some_of_its_blocks_are_lost():
     layout = {"whole": ([0, 4], 1, 1), "front": ([0, 1], 2, 20), "back": ([1, 4], 2, 20)}
@@ -34,3 +38,13 @@ def test_a_second_holder_is_the_witness_again_although_its_inputs_have_been_forg
             has_gone_on = session["asked_ms"] < 3000 and session["end"] == "cancelled"
             if has_gone_on and not any(peers_of(chain) & run.named("part6") for chain in last):
                 raise LeftIdle(f"on seed {run.seed}")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-verified-sessions-fill-half-of-two-holders.md")
+def test_two_holders_fill_their_kv_caches_with_verified_answers_which_all_outlive_a_loss():
+    holders = [peers(name, [0, 4], step_ms=10, cache_positions=4096) for name in ["one", "other"]]
+    world = World(4, holders, load(7, prompt=100, output=400), 30, warmup_s=7, events=[event(12, "crash", "one")], expect=PUBLIC)
+    for run in world.runs():
+        assert max(map(longest_wait, run.sessions)) <= PROMISED_WAIT_MS, f"on seed {run.seed}"
+        if run.refused:
+            raise Refused(f"on seed {run.seed}")

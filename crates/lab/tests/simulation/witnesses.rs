@@ -215,7 +215,7 @@ fn few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together() 
 
 /// Beside far slower holders, sessions still take both. They then need second spares.
 #[test]
-fn a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops() {
+fn second_spares_save_a_herd_whose_witnesses_were_lost_with_its_hops() {
     let slower =
         include_str!("known_issues/worlds/verified-herd.toml").replace("step_ms = 3.5", "step_ms = 10");
     runs(&slower).take(2).for_each(|run| run.must_not(Breach::LongWait, "a session waited too long"));
