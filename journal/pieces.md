@@ -81,6 +81,9 @@ Ordinary sessions change too, where two hops follow each other on one peer. One 
 Switching off rounds, second spares or the new limit on moves changed next to nothing there. The likely cause, which was not traced, is that each piece waits for a batch of its own.
 A batch could pass one piece's rows to the next as it goes. The cost is kept, since without seams answers hang.
 
+An independent test found one more cost. A new client cuts its hops at seams on older peers too, which count every piece's log. Beside three small peers, one of 2,048 positions then refused a prompt of 650.
+So the changelog says to upgrade peers first.
+
 ## What is left
 
 - [Rows that all three of their keepers lack](bugs/verifying-forgotten-rows-are-needed.md) are computed again while tokens wait, and never for a reader in the background.
