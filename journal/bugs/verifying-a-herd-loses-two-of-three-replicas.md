@@ -14,10 +14,9 @@ They still go there if the other holders are far slower, or few.
 Such hops now get [second spares](../two-of-three.md) where the uplinks have room. The independent test's longest wait fell from 36 s to under 2 s, and it holds on real processes.
 `herd-defaults` still has long waits after its crash of 18 peers: 7 on seed 7402, for 19. Pricing witnesses by their pairs, and moving them off stragglers, gained nothing clear.
 
-**Test.** `test_so_they_do_where_the_uplinks_have_no_room_for_second_spares` in `tests/test_known_waits.py`, and
-`a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/known_issues/waits.rs`, both expected to fail.
+**Test.** `test_so_they_do_where_the_uplinks_have_no_room_for_second_spares` in `tests/test_known_waits.py`, expected to fail.
 The part that is mended has `test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones` there, and
-`second_spares_save_a_herd_whose_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/witnesses.rs`.
+`a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/witnesses.rs`.
 
 **Cost.** Second spares took 4 to 9% more bytes in the herds, and up to 3% of their median pace. They took 5% of a third of the main job's, before they were confined to emptier uplinks. That has not been measured again.
 

@@ -205,7 +205,7 @@ fn a_long_prompt_does_not_wait_for_a_witness_s_thin_uplink() {
     assert!(first_ms < 20_000, "{first_ms} ms, where that link would take 40 s");
 }
 
-/// With witnesses and spares on those two, about six of each run's 80 do. That none may is a known issue's test.
+/// With witnesses and spares on those two, about six of each run's 80 do.
 #[test]
 fn few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together() {
     let runs = runs(include_str!("known_issues/worlds/verified-herd.toml")).take(4);
@@ -215,8 +215,9 @@ fn few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together() 
 
 /// Beside far slower holders, sessions still take both. They then need second spares.
 #[test]
-fn second_spares_save_a_herd_whose_witnesses_were_lost_with_its_hops() {
-    let slower =
-        include_str!("known_issues/worlds/verified-herd.toml").replace("step_ms = 3.5", "step_ms = 10");
-    runs(&slower).take(2).for_each(|run| run.must_not(Breach::LongWait, "a session waited too long"));
+fn a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops() {
+    let world = include_str!("known_issues/worlds/verified-herd.toml");
+    let slower = world.replace("step_ms = 3.5", "step_ms = 10");
+    let all = runs(&slower).chain(runs(world));
+    all.for_each(|run| run.must_not(Breach::LongWait, "a session waited too long"));
 }
