@@ -59,3 +59,22 @@ The second run had a starved machine, so these do not tell the first two changes
 ## With all the changes
 
 **Does the verified main job now keep its promises at full size, and how near is it to its targets?** One machine cannot run it. Seeds 33001 to 33003 were named beforehand, each for 32 machines, with the seeded model.
+
+**No: all three broke promises, and every target is missed.** No token was wrong, of 3.2 million. These are all the runs, of 9d9b9875's protocol.
+
+| half, 90%, 99%, the last | seed 33001 | 33002 | 33003 | target |
+| --- | --- | --- | --- | --- |
+| pace, ms | 376, 424, **527**, 567 | 393, 513, **777**, 3,041 | 407, 542, **794**, 1,289 | 320 and 370 |
+| first token, s | 2.6, 5.3, 9.7, 16.8 | 3.7, 7.6, 14.5, 24.4 | 2.9, 5.7, 11.3, 15.8 | 8 at 99% |
+| a trip, ms: computing, queues, uplinks, repairs, distance and the rest | 131, 43, 20, 5, 183 | 130, 44, 20, 9, 198 | 128, 43, 20, 17, 211 | |
+| the same for the slowest 1% | 144, 51, 21, 16, 356 | 146, 52, 21, 257, 847 | 143, 59, 27, 182, 553 | |
+| the route's own distance in the quicker half; in the slowest 2%, ms | 111; 164 | 106; 180 | 121; 149 | |
+| CPU a token, ms | 13.8 | 13.8 | 14.3 | 9 |
+| refused | none | 0.5% | 0.2% | 0.1% |
+| broken promises; of them long waits | **43**; 26 | **330**; 146 | **25**; 21 | 0 |
+| the worst machine's timers, ms late at 99% | 74 | **1,409** | 80 | 5 |
+
+The hypervisor took 14 to 15% of the machines' CPU on average, for 3 to 7% in the runs above, and over half of the machines' timers were too late for the lab to count the scores. The old build did not run beside these,
+so **they do not show whether the changes or the machines broke the promises.** In each run the long waits begin together: at 50 to 80 s, 110 to 130 s and 190 to 210 s. They were not traced, and nor was a pause of 127 s on seed 33002.
+
+What does not depend on the machines is the routes. The slowest sessions' routes are now 150 to 180 ms long, for 223.
