@@ -78,3 +78,32 @@ The hypervisor took 14 to 15% of the machines' CPU on average, for 3 to 7% in th
 so **they do not show whether the changes or the machines broke the promises.** In each run the long waits begin together: at 50 to 80 s, 110 to 130 s and 190 to 210 s. They were not traced, and nor was a pause of 127 s on seed 33002.
 
 What does not depend on the machines is the routes. The slowest sessions' routes are now 150 to 180 ms long, for 223.
+
+## Old and new in turn, on a quiet machine
+
+A third of the job as processes on 32 cores: 233 peers and 667 sessions, verified where possible, scored for 90 s. These are all the runs, and their timers were on time. All peers have one address there, so the change to tries plays no part.
+
+| seeds 32101 to 32103 | bd3898c7 | 9c1add7e |
+| --- | --- | --- |
+| broken promises | 0, **1**, 0: 6.9% were refused | 0, 0, 0, and nobody was refused |
+| CPU a token, ms | 12.7, 14.5, 13.8 | **9.1, 11.4, 10.6** |
+| `first_token_p99`, s | 10.0, 18.6, 15.6 | **7.7, 10.6, 8.8** |
+| `pace_p50`, ms | 326, 384, 370 | 340, 363, 334 |
+| `pace_p99`, ms | 459, 570, 506 | 479, 537, 545 |
+| the longest pause, s | 6.4, 3.4, 4.8 | 3.1, 4.9, 7.3 |
+| tokens a second | 2,149, 1,937, 1,998 | 2,100, 2,036, 2,140 |
+
+CPU and first tokens are better on every seed. The pace has not gained, and its 99th percentile is worse on two.
+
+## What the gate shows besides
+
+Each is one simulated run. `herd-defaults` is clean, and broke 8 before. `agents-defaults` breaks 10 for 12, but **refuses 16% for 2%**, probably by [the deadline](full-swarms.md).
+Two counts rose, and neither was traced: `agents` has 3 long waits for 2, and `shared-cores` has one of 11 s on seed 3, and none on ten further seeds.
+
+## What stands in the way
+
+- **The pace is near that of an idle chain of such peers.** In the quicker half a trip is 128 ms of computing, 44 of queues, 18 of uplinks and about 105 of distance, which is 295. The limit of 246 needs nearly all hops on rigs, and those
+  with short batches. Rigs also carry 15% of the witnesses' blocks and as many warm standbys as witnesses. Tripling what a witness pays there gained nothing.
+- **The tail is faults.** A session has about 27 replicas, so a freeze or an exit strikes it about every 45 s. Each failover may take a spare abroad until the next review, and each move refills standbys.
+- **On machines, it is the machines.** One that is starved for seconds is 3 to 5% of all peers, and holds up nearly every session of its region. No run there had all its timers on time.
+- **A session has 18 witnesses for 9 hops**, since a desktop holds less than a rig's hop, and each costs messages. Witnesses across hops' ends would need about 13, and make disputes wider.
