@@ -98,7 +98,7 @@ CPU and first tokens are better on every seed. The pace has not gained, and its 
 ## What the gate shows besides
 
 Each is one simulated run. `herd-defaults` is clean, and broke 8 before. `agents-defaults` breaks 10 for 12, but **refuses 16% for 2%**, probably by [the deadline](full-swarms.md).
-Two counts rose, and neither was traced: `agents` has 3 long waits for 2, and `shared-cores` has one of 11 s on seed 3, and none on ten further seeds.
+Three counts rose, and none was traced: `chats` breaks 5 for 2, `agents` has 3 long waits for 2, and `shared-cores` has one of 11 s on seed 3, and none on ten further seeds.
 
 ## What stands in the way
 
