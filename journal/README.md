@@ -27,8 +27,6 @@ Read these first, in this order.
 | [thin-links](thin-links.md) | a peer learns its uplink from the queue that all its packets share; a client keeps a small window of bulk for a thin peer |
 | [bids](bids.md) | the slowest sessions can always buy drafts, at prices that follow a peer's blocks and link |
 | [defaults-gated](defaults-gated.md) | five worlds are gated as a public swarm's users run them, and all five break promises |
-| [verified-roofline](verified-roofline.md) | the limit on pace is the same with witnesses, if those take the peers that hops do not want |
-| [verified-pace](verified-pace.md) | where the verified main job's time goes, why its slowest sessions went abroad, and what stands in the way |
 | [where-time-goes](where-time-goes.md) | the main job's phases, waits and busy peers: unverified, with drafts and at the defaults |
 | [herd-pauses](herd-pauses.md) | a herd's long pauses are copies that never filled; having them read the standby before them cost long contexts too much |
 | [bytes-a-token](bytes-a-token.md) | the roofline of bytes, and where the rest goes; no lever saves any without longer pauses |
@@ -39,9 +37,7 @@ Read these first, in this order.
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [finding-a-route](finding-a-route.md) | a newcomer settles for the hops that it has asked, as old adverts always look better |
-| [full-swarms](full-swarms.md) | a deadline by the best holders; true quotes; a late newcomer gives up its grants; conversations go first |
 | [first-tokens](first-tokens.md) | where a slow first token's time goes; longer prompts starve on fast peers; why a half-empty swarm refused |
-| [busy-beside-room](busy-beside-room.md) | a full uplink has room a second later, so newcomers wait for it; small peers fill thin blocks |
 | [when-a-swarm-is-full](when-a-swarm-is-full.md) | an estimate from what repairs need, which broke promises in a crowd and is not used |
 | [refusals](refusals.md) | refusals that say why and until when, which are not used |
 | [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
@@ -109,14 +105,10 @@ Read these first, in this order.
 | [sole-holders-tested](sole-holders-tested.md) | a sole holder is held to its own earlier answers, and tested after an answer's last token |
 | [witnesses](witnesses.md) | witnesses are planned, watched and repaired as a route is; what it costs to keep them cut where the hops are |
 | [one-pipeline](one-pipeline.md) | witnesses became the only way of verifying: what was deleted, which promises changed, and why ordinary sessions keep their own disputes |
-| [pieces](pieces.md) | a session's replicas on one peer count as one log, so hops can be cut from the start where a loss would need that |
 | [verified-herds](verified-herds.md) | why verified sessions wait when two busy peers vanish, and why their witnesses and spares now avoid such peers |
-| [two-of-three](two-of-three.md) | second spares for the loss of two peers, and why witnesses neither spread by pairs nor leave stragglers |
-| [kv-copies](kv-copies.md) | when copying a KV cache would beat a replay, and the least wait without it |
 | [defaults-as-processes](defaults-as-processes.md) | witnesses beside the release on real processes: quicker, but one seed broke 77 promises, and later 270 |
 | [witnesses-compared](witnesses-compared.md) | witnesses beside two pipelines in the scenarios and the fuzzer; a peer's memory for rows, and the other faults that this found |
 | [receipts](receipts.md) | how one chain and its witnesses confirm a token, and settle disputes |
-| [rounds](rounds.md) | confirming a few tokens at a time: fewer receipts, batches and wake-ups, for an even delay |
 | [liars](liars.md) | a witness at another address; two larger designs that were weighed; suspicions that were no wrong answers |
 | [leaks](leaks.md) | the leaks and ways in that stay, and why |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
@@ -139,7 +131,6 @@ Read these first, in this order.
 | [integer-attention](integer-attention.md) | quantised models attend with keys of 12 bits and values of 8, so that tensor cores give the CPU's bits |
 | [sampler](sampler.md) | Gumbel noise, drawn as a race that needs hardly a logarithm; top-k and top-p without a sort |
 | [drafts](drafts.md) | a tail of drafts behind a commit point; a draft pays its price only as far as it may be wasted |
-| [picks-ahead](picks-ahead.md) | what each kind of request gets; the gateway picks tokens ahead of the witnesses, and takes them back |
 | [drafter](drafter.md) | a small model or lookup guesses, with a calibrated confidence, beside the trip; cutting KV caches back |
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |

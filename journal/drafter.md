@@ -91,18 +91,3 @@ Each seed's digests were the same for both builds, verified and not, with drafts
 
 Unverified, nothing has changed. Verified drafts are 5% to 12% quicker on each seed, and most for edits, whose drafts nearly all hit: 55, 92 and 64 ms against 83, 108 and 97.
 The host took 33 s and 64 s of CPU during 2ab4da6b's first and last turns.
-
-## What lookup gains
-
-The README's headline had replayed a small model's drafts, though the default is lookup. So SmolLM2-360M answered all 26 prompts of `scripts/draft-prompts.json` at temperature 0.8, with up to 300 tokens, and lookup's rule guessed each token
-from the true text before it. Tokens a trip are computed for idle peers, which take every draft with a chance of 0.12.
-
-| | prose | chat | new code | JSON | edits | summaries |
-| --- | --- | --- | --- | --- | --- | --- |
-| hits | 0.09 | 0.07 | 0.25 | 0.54 | 0.50 | 0.57 |
-| tokens a trip: the least and the most of four or five answers | 1.03 to 1.11 | 1.05 to 1.09 | 1.1 to 1.4 | 1.6 to 2.1 | 1.6 to 2.3 | 1.4 to 3.4 |
-
-[Through real processes](picks-ahead.md), prose and new code were as quick with lookup as without, within the noise, and an edit took half the time. The slowest sessions write prose, so **a run without drafts stands for the default**.
-
-That understates it a little. With these hits and confidences in place of the lab's `drafts.txt`, a verified third of the main job had a pace of 341 / 534 ms at 1.11 tokens a trip, against 370 / 574 without drafts.
-That is one run each, simulated at bd3898c7 on seed 7411, and nearly half of its sessions write JSON, edits or summaries. The lab has no setting for it.

@@ -77,7 +77,3 @@ all on rigs, take 280 ms, but rigs hold only 70 of a mean session's 96 blocks. W
 | Standbys should avoid sources whose uplinks are full. | *thin*: 198 against 159. There is seldom another source. |
 | A failover should weigh its pause against 12 tokens' pace. | It passed over warm standbys for a faster peer that everybody else chose too. It is now 4. |
 | A queue on a peer is a reason to leave it. | Hoarders' claims made hundreds of sessions migrate, and thousands of standbys. A session that stays adds nothing to the queue. |
-
-## A kill on one machine
-
-Killing one of twelve peers of the tiny model paused an answer for 14 to 19 ms at c47a6c3f, and 13 to 23 ms at 950f130b.

@@ -18,15 +18,3 @@ Three more failed once each on a crowded machine, and are not traced: `a_client_
 
 **Causes that are mended:** [a fetch's buffers](bugs/memory-a-fetch-s-buffers-outlast-it.md), [a ping to an old address](bugs/membership-a-ping-to-an-old-address.md), and a test of liars that expected an order of events which nothing promises. Every Python package of the tests is now pinned.
 That test still needs the `liar` event before the answer's end, which a third holder's vote could forestall.
-
-## At f87cf677
-
-**A whole `.ci/run` failed three tests on real clocks**, at a load of up to 150, with further tests beside it for most of its time. All else passed. None of the three is mended.
-
-| test | what happened | afterwards |
-| --- | --- | --- |
-| `a_session_stalls_without_a_holder_and_resumes_…` | a live holder's blocks were named in `no_holder` for a moment, in the run's first half minute. Not traced. The code that names holes had not changed | 4 passes alone, and none of 64 copies on eight crowded cores failed within 40 s |
-| `a_frozen_client_loses_its_room_…` | the frozen client ended by a signal, and said nothing. The shell that had started CI exited at about that time, which may have sent it. Not shown | 63 passes of 63 |
-| `test_generate_tells_of_its_trips_…` | no draft was sent, as above. A second set of tests was then sharing its cores | passed twice |
-
-Rust's tests on real clocks then passed as a whole, beside Python's.

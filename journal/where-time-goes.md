@@ -13,8 +13,8 @@ The main job at full size: 700 peers and 2,000 sessions, simulated with the real
 | the longest pause, s | 0.7, 1.3, 2.2, 3.5 | 0.6, 1.5, 3.4, 5.0 | 1.3, 2.4, 4.5, 7.1 |
 | refused | 0 | 0 | 3.3% |
 
-**The limit** is [a linear program](../docs/BENCHMARKS.md#the-main-job) that shares the peers out in fractions, within their KV caches, compute and uplinks, with nothing failing. Verifying
-[adds nothing to it](verified-roofline.md) without drafts. With drafts it has not been solved for verifying, so that limit may be too low.
+**The limit** is [a linear program](../docs/BENCHMARKS.md#the-main-job) that shares the peers out in fractions, within their KV caches, compute and uplinks, with nothing failing. None has been solved
+for verifying. That only adds work, so the limit with drafts holds for it too, and may be too low.
 
 ## What a trip waits for
 

@@ -92,7 +92,7 @@ The pace and the pauses meet their targets of 255 / 300 ms and 4.5 s. First toke
 ## What is left
 
 - **Long contexts.** In `agents-defaults` the long waits are losses whose spare has not filled: it is a chain of small peers on cable, and 45,000 rows take 10 s even on fibre. Unverified sessions have the same limit, but need fewer replicas.
-- **Messages**, which [rounds](rounds.md) have since made fewer. Of about 60 a token, about 20 are receipts. They could ride along a chain with the rows, each sealed under its replica's secret. That would save about 7 for the hops and 11 for the witnesses, by arithmetic.
+- **Messages.** Of about 60 a token, about 20 are receipts. They could ride along a chain with the rows, each sealed under its replica's secret. That would save about 7 for the hops and 11 for the witnesses, by arithmetic.
   But a witness's receipt would then no longer show where a step is. It is not built: on 60 real processes without drafts, a token took 13% less CPU than with two pipelines, though 50% more on its client.
   Timers fired later there, by 41 to 147 ms at the 99th percentile against 9 to 29, which is not explained. The client does send the tokens of a trip to the first witness together, which was not measured by itself.
 - **A witness's steps are not counted in its peer's load**, as a standby's are not, although they can become as urgent as a hop's.

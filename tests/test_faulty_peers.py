@@ -21,12 +21,11 @@ def serve_faulty(swarm, tmp_path, monkeypatch):
     """Starts a holder of all blocks, which then begins to round upwards."""
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "rounder.so", ROUNDER, "-lm"], check=True)
 
-    def serve(args="", is_faulty_yet=True):
+    def serve(args=""):
         with monkeypatch.context() as patch:
             patch.setitem(ENVIRONMENT, "LD_PRELOAD", str(tmp_path / "rounder.so"))
             peer = swarm.serve("0..8", args)
-        if is_faulty_yet:
-            peer.child.send_signal(signal.SIGUSR1)
+        peer.child.send_signal(signal.SIGUSR1)
         return peer
 
     return serve

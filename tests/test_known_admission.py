@@ -2,7 +2,8 @@
 
 from dataclasses import replace
 
-from simulated import PROMISED_WAIT_MS, World, clients, event, load, longest_wait, peers
+import pytest
+from simulated import PROMISED_WAIT_MS, VERIFIED, World, clients, event, load, longest_wait, peers
 
 
 class Refused(Exception):
@@ -10,6 +11,10 @@ class Refused(Exception):
 
 
 class Late(Exception):
+    pass
+
+
+class Forgotten(Exception):
     pass
 
 
@@ -32,6 +37,7 @@ def first_token_ms(session):
     return session["tokens"][0][2] - session["asked_ms"]
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-beside-idle-holders-further-away.md")
 def test_nobody_is_refused_while_distant_holders_are_idle():
     holders = [
         peers("front", [0, 8], 3, step_ms=0.7),
@@ -43,6 +49,7 @@ def test_nobody_is_refused_while_distant_holders_are_idle():
     refuses_nobody(world)
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/admission-busy-with-room-after-a-loss.md")
 def test_a_request_that_fits_is_served_while_a_holder_restarts():
     # Either holder has room for eight such sessions.
     holders = [peers(name, [0, 12], step_ms=20, cache_positions=8192) for name in ["restarted", "other"]]
@@ -51,6 +58,31 @@ def test_a_request_that_fits_is_served_while_a_holder_restarts():
     refuses_nobody(*(replace(world, events=[restart, one_more_session(at_s)]) for at_s in [42, 41, 43]))
 
 
+@pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-a-full-swarm-makes-a-short-prompt-long.md")
+def test_a_short_prompt_that_is_left_with_slow_peers_has_a_token_or_a_refusal_in_time():
+    layout = {"fast": (50, 0.5), "slow": (100, 25)}
+    holders = [peers(name, [0, 2], 2, step_ms=step, position_ms=row, cache_positions=2048) for name, (step, row) in layout.items()]
+    two_prompts = [one_more_session(1), one_more_session(10)]
+    for run in World(2, holders, load(0, prompt=1000, output=700), 80, events=two_prompts, expect=VERIFIED).runs():
+        if run.count("late_answer"):
+            raise Late(f"on seed {run.seed}")
+
+
+@pytest.mark.xfail(strict=True, raises=Forgotten, reason="journal/bugs/admission-a-refusal-deletes-a-conversation-s-cache.md")
+def test_a_follow_up_that_was_refused_after_it_had_begun_keeps_its_conversation_s_kv_cache():
+    conversation = load(1, prompt=1000, output=2, turns={"count": [6, 6], "think_s": [1, 1]})
+    calm = World(2, [peers("slow", [0, 1], position_ms=1), peers("paused", [1, 2])], conversation, 65)
+    for run in calm.runs():
+        last = next(session for session in run.sessions if session["turn"] == 5)
+        pause = event(last["asked_ms"] / 1000 + 0.5, "freeze", "paused", for_s=29)
+        sessions = replace(calm, events=[pause]).run(run.seed).sessions
+        tries = [session for session in sessions if (session["conversation"], session["turn"]) == (last["conversation"], 5)]
+        # From nothing it takes six times the work that it takes with the five turns before it.
+        if tries[0]["end"] == "refused" and tries[-1]["tokens"] and tries[-1]["spent"]["compute_ms"] > 3 * last["spent"]["compute_ms"]:
+            raise Forgotten(f"on seed {run.seed}")
+
+
+@pytest.mark.xfail(strict=True, raises=Late, reason="journal/bugs/admission-three-crashes-pass-for-a-cut.md")
 def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model():
     lost = {"first": [0, 2], "second": [2, 5], "third": [5, 8]}
     holders = [*(peers(name, span) for name, span in lost.items()), peers("front", [0, 4], 2), peers("back", [4, 8], 2)]
@@ -61,6 +93,7 @@ def test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_t
             raise Late(f"{min(waits)} ms at the least, on seed {run.seed}")
 
 
+@pytest.mark.xfail(strict=True, raises=Evicted, reason="journal/bugs/admission-a-short-cut-costs-an-answer-its-room.md")
 def test_an_answer_near_its_end_keeps_its_room_through_a_cut_of_twenty_seconds():
     users = [clients(), clients(name="cut off", regions=[0, 1])]
     holder = peers("holder", [0, 2], step_ms=5, cache_positions=4096)

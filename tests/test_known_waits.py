@@ -25,42 +25,25 @@ def resumes_in_time(*worlds):
                 raise Waited(f"{run.count('long_wait')} waits of over 10 s, on seed {run.seed}")
 
 
-def two_rigs_vanish(front_mbit):
+@pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/verifying-a-herd-loses-two-of-three-replicas.md")
+def test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones():
     desktop = {"count": 5, "step_ms": 4, "position_ms": 0.05, "up_mbit": 25, "down_mbit": 500}
     holders = [
-        peers("front", [0, 4], 4, step_ms=30, position_ms=0.12, cache_positions=131_072, up_mbit=front_mbit),
+        peers("front", [0, 4], 4, step_ms=30, position_ms=0.12, cache_positions=131_072, up_mbit=500),
         peers("rig", [4, 16], 2, step_ms=2.8, position_ms=0.03, cache_positions=131_072, up_mbit=125),
         peers("middle", [4, 10], **desktop),
         peers("back", [10, 16], **desktop),
     ]
     world = World(16, holders, load(30, prompt=500, output=1000), 120, warmup_s=75, events=[event(90, "vanish", "rig")], expect=VERIFIED)
-    return replace(world, clients=[clients(60, up_mbit=50, down_mbit=300)], rtt_ms=[[80]], position_bytes=16_384)
-
-
-def test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones():
-    resumes_in_time(two_rigs_vanish(front_mbit=500))
-
-
-@pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/verifying-a-herd-loses-two-of-three-replicas.md")
-def test_so_they_do_where_the_uplinks_have_no_room_for_second_spares():
-    resumes_in_time(two_rigs_vanish(front_mbit=20))
-
-
-def two_of_four_holders_crash(answers, at_s):
-    layout = {"lost": (2, 2), "warm": (1, 3), "cold": (1, 6)}
-    holders = [peers(name, [0, 6], count, step_ms=ms, position_ms=0.4) for name, (count, ms) in layout.items()]
-    return World(6, holders, answers, at_s + 35, warmup_s=at_s / 2, events=[event(at_s, "crash", "lost")], expect=PUBLIC)
-
-
-def test_answers_that_have_had_room_and_time_for_second_spares_resume_in_time_when_two_of_four_holders_crash():
-    resumes_in_time(two_of_four_holders_crash(load(2, prompt=2000, output=9000), 90))
+    resumes_in_time(replace(world, clients=[clients(60, up_mbit=50, down_mbit=300)], rtt_ms=[[80]], position_bytes=16_384))
 
 
 @pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/verifying-tokens-wait-for-a-cold-witness.md")
 def test_answers_resume_in_time_when_two_of_four_holders_crash():
-    """In the first world the answers reserve all the KV cache. In the second the spares are still computing the prompts."""
-    full, early = load(4, prompt=2000, output=20_000), load(4, prompt=4000, output=9000)
-    resumes_in_time(two_of_four_holders_crash(full, 90), two_of_four_holders_crash(early, 40))
+    layout = {"lost": (2, 2), "warm": (1, 3), "cold": (1, 6)}
+    holders = [peers(name, [0, 6], count, step_ms=ms, position_ms=0.4) for name, (count, ms) in layout.items()]
+    answers = load(4, prompt=2000, output=20_000)
+    resumes_in_time(World(6, holders, answers, 125, warmup_s=45, events=[event(90, "crash", "lost")], expect=PUBLIC))
 
 
 @pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/verifying-tokens-wait-for-a-cold-witness.md")
@@ -73,6 +56,7 @@ def test_answers_resume_in_time_when_one_of_two_holders_is_back_or_replaced_at_o
     resumes_in_time(replace(world, events=restart), replace(world, events=replacement))
 
 
+@pytest.mark.xfail(strict=True, raises=Waited, reason="journal/bugs/placement-peers-move-away-from-full-blocks.md")
 def test_no_peer_moves_away_from_blocks_whose_other_holders_lack_room_for_its_answers():
     alike = {"step_ms": 50, "position_ms": 0.05, "load_s": 0.2, "up_mbit": 500}
     holders = [

@@ -43,12 +43,9 @@ def test_only_the_journal_has_figures_of_an_earlier_build():
 
 
 def test_the_headline_is_the_benchmark_at_the_defaults():
-    page = (ROOT / "docs/BENCHMARKS.md").read_text()
-    (row,) = re.findall(r"^\|[^|]*\| \*\*the defaults\*\* .*", page, re.MULTILINE)
-    (drafted,) = re.findall(r"^\| `lanternfish-defaults:.*", page, re.MULTILINE)
+    (row,) = re.findall(r"^\| `lanternfish-defaults:.*", (ROOT / "docs/BENCHMARKS.md").read_text(), re.MULTILINE)
     refused, pace_p50, pace_p99, _, first_token = map(float, row.split("|")[4:-1])
     figures = [f"gets {1000 / pace_p50:.1f} tokens", f"1% get {1000 / pace_p99:.1f}", f"waits {first_token:.0f} s", f"{refused}% are refused"]
-    figures.append(f"the median is {1000 / float(drafted.split('|')[5]):.1f}")
     assert [figure for figure in figures if figure not in (ROOT / "README.md").read_text()] == []
 
 

@@ -9,7 +9,7 @@
 **Cause.** In the case that was traced, the holders of 3..5 had said eight times that they were full. Those of 5..8 had sent the request away as `Backlogged`, as they do while a session starves.
 A refusal names whatever its last plan lacked (`lack` in `protocol/src/client/pipeline/replan.rs`), and the rests of the full holders had just ended.
 
-**Tried.** If nobody has called those blocks full, it now names the ones that most often were. On 15 seeds that took the wrong names from 115 to 25. The rest were not traced.
+**Tried.** Nothing yet. It could name the blocks that were most often called full.
 
 **Test.** `a_refusal_names_the_blocks_that_lack_room` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
 

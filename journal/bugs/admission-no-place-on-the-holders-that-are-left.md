@@ -13,8 +13,7 @@ That count now [allows for any pairing](verifying-both-chains-on-small-holders.m
 A verified answer needs a place on both of two survivors, but the reserve counts equal ones as one pool, and nothing moves an ordinary answer out of its way.
 
 **Tried.** No fix was built. If adverts named their longest session, each holder here would have to keep 63% free for as long as that one runs, where it keeps 20%, and any holder could claim one.
-Nor can admission alone mend the verified case. A holder sees how full the other two are, but not how much of that is ordinary, and a sound swarm of verified answers can show the same figures. To assume the worst would refuse a quarter of those.
-Left to try: have short or ordinary sessions move, to join the room that is free. They would need a repair's rights for that, since the other holder keeps newcomers out, and a stranger must not be able to bring it about.
+Left to try: have short sessions move, to join the room that is free.
 
 **Test.** `an_answer_that_is_far_longer_than_the_others_finds_a_place_after_a_loss` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
 So is `test_verified_answers_find_places_beside_ordinary_ones_after_a_loss` in `tests/test_known_mixed_answers.py`.

@@ -1,6 +1,6 @@
-# Three crashes within 15 s slowed every first token by 3 s, for four minutes
+# Three crashes within 15 s slow every first token by 3 s, for four minutes
 
-**Status:** fixed
+**Status:** open (admission)
 
 **Found by** an independent test of the network, on real processes.
 
@@ -8,11 +8,8 @@
 
 **Cause.** `cut_off_chain` in `protocol/src/membership/table/mod.rs` takes such peers for a chain that a cut has hidden. Last hops then hold newcomers back for its sessions, until its adverts expire.
 
-**Fix.** A cut takes its peers at one instant, and leaves sessions starving only if those lack room. So peers that went down over more than two rounds of probes, and had four times the room that the others use, are a coincidence.
-They still count if a client fell silent with them, or if they were all of their region.
+**Tried.** Nothing yet. A cut is silent, so a peer whose machine has refused or reset a connection need not count. Nor need a peer with ample room hold anybody back.
 
-**Not chosen.** Only the peer that probed knows whether a connection was reset, gossip does not carry that, and a firewall may reset in a cut too.
+**Test.** `test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model` in `tests/test_known_admission.py`, expected to fail.
 
-**Test.** `test_nobody_is_held_back_a_minute_after_three_crashes_that_happen_to_cover_the_model` in `tests/test_known_admission.py`.
-
-**Cost.** A cut that takes many peers is also noticed bit by bit, so in a nearly idle swarm only its silent clients or its region show it. Crashes within 4 s of each other, or in a busy swarm, [still delay newcomers](../../docs/LIMITS.md).
+**Known issue.** If three peers that cover the model crash within 15 s, first tokens take 3 s longer for four minutes.

@@ -9,7 +9,7 @@ through 8 blocks at 2.5 ms take 60 s. No choice of peers or order of work can ma
 way to exact tokens.
 
 **Tried.** A second standby for slow hops changed nothing: 26 such pauses on nine seeds, with it or without. Copying the KV cache from a peer that is
-leaving is untried, would take 9 s on those links, and cannot help after a crash, unless a witness has that cache too: [kv-copies.md](../kv-copies.md) has the arithmetic. Holding a first token until a standby is warm would move the wait
+leaving is untried, would take 9 s on those links, and cannot help after a crash. Holding a first token until a standby is warm would move the wait
 there, where two holders exist. The user is told why they wait, with the replay's progress.
 
 **Test.** `a_large_model_s_session_resumes_in_time_on_a_cold_holder` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.

@@ -5,7 +5,6 @@
 **Only** in rare cases.
 
 **Found by** the fuzzer: seeds 7702916 and 7703275 of 1,300 with `--drafts --forge receipts`. Each shows it on one of 30 draws, with and without [the change for herds](../verified-herds.md).
-With `--liars --where-possible --drafts --unequal`, seeds 104909 and 100318 show it on 9 and 5 of 40 draws.
 
 **How it showed.** A token came through a peer that had been a hop of the session, but was not in the route that was shown. The tokens were right.
 

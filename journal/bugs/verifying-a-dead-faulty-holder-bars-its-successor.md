@@ -3,7 +3,6 @@
 **Status:** open (waits)
 
 **How it showed.** A block's only holder computed wrongly and died. The sound holder that took over contradicted the answer, which ended as it should. Then its client refused every request with `no_holder`.
-An independent test met the same with two holders, when the faulty one died between its first wrong row and the verdict: the answer stalled until its time-out, in 5 of 20 tries. [Rounds](../rounds.md) widen that moment from 0.3 s to 1 s.
 
 **Cause.** An answer that ends unsettled makes both holders parties to a dispute, and neither may then serve unchecked. The client's own answer would clear the sound one, but the client works that out only
 for two answers that differ, and the dead holder never took the test.
@@ -13,4 +12,4 @@ For a fault that began later, the client would have to compute every block of th
 
 **Test.** `a_sound_holder_serves_once_the_faulty_one_that_it_contradicted_is_dead` in `crates/lab/tests/simulation/faulty_holders.rs`, expected to fail.
 
-**Known issue.** If a holder computes wrongly and dies before the verdict, a client whose answer the only other holder has contradicted refuses requests for up to an hour. Add a holder, or restart the client.
+**Known issue.** If a block's only holder computes wrongly and dies, a client whose answer its successor has contradicted refuses requests for up to an hour. Add a holder, or restart the client.

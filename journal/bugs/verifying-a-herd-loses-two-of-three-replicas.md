@@ -11,13 +11,11 @@ Their uplinks are then full for as long as the wait lasts. [verified-herds.md](.
 
 **Tried.** Four changes to the choices after the loss gained nothing. Witnesses and spares now avoid the peers that are many sessions' hops, which left 15 of 49 such waits in a small world.
 They still go there if the other holders are far slower, or few.
-Such hops now get [second spares](../two-of-three.md) where the uplinks have room. The independent test's longest wait fell from 36 s to under 2 s, and it holds on real processes.
-`herd-defaults` still has long waits after its crash of 18 peers: 7 on seed 7402, for 19. Pricing witnesses by their pairs, and moving them off stragglers, gained nothing clear.
+A prototype gives such hops a second spare. It ended the long waits where fixed pairs vanish, for 20% more traffic, and left 12 of 25 and 17 of 72 in `herd-defaults`. It has not run at full size.
 
-**Test.** `test_so_they_do_where_the_uplinks_have_no_room_for_second_spares` in `tests/test_known_waits.py`, expected to fail.
-The part that is mended has `test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones` there, and
-`a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/witnesses.rs`.
+**Test.** `a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. The gain has
+`few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together` in `crates/lab/tests/simulation/witnesses.rs`, which holds on 20 draws.
+That test first allowed no long wait at all, and failed on one of six draws: on seed 2 with `REDRAW=1` a session waited 10.9 s. So the expected failure now makes that claim, of the same world and on 40 seeds.
+`test_verified_answers_resume_in_time_when_two_fast_peers_vanish_beside_many_slower_ones` in `tests/test_known_waits.py` is the independent test's world, and is expected to fail too.
 
-**Cost.** Second spares took 4 to 9% more bytes in the herds, and up to 3% of their median pace. They took 5% of a third of the main job's, before they were confined to emptier uplinks. That has not been measured again.
-
-**Known issue.** When several busy peers fail together and uplinks are nearly full, verified sessions can wait 10 to 35 s.
+**Known issue.** When two busy peers with the same blocks fail together, verified sessions that used both can wait 10 to 35 s for a new witness. Their tokens stay exact.

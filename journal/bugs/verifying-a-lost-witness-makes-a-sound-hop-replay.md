@@ -1,6 +1,6 @@
 # A lost witness makes a sound hop replay its whole context
 
-**Status:** fixed
+**Status:** open (waits)
 
 **Found by** an independent test of verified sessions, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A hop gives receipts only for its whole span, and a receipt is exempt only if all its blocks are unverified. So `add_new_witnesses` in `protocol/src/client/pipeline/choices/second_way.rs` makes the hop's peer its own witness, in a new replica with no KV cache.
 
-**Fix.** A hop is [cut from the start](../pieces.md) wherever one loss would leave its peer alone on one side. The same loss then costs 4 s. A hop that began beside three holders is [still whole](verifying-two-losses-make-a-sound-hop-replay.md).
+**Tried.** The prototype for [sessions in pieces](verifying-an-answer-hangs-beside-a-holder-of-all-blocks.md) mends it, by cutting hops from the start where a witness ends. The new replica could also be forked from the hop's KV cache.
 
-**Test.** `test_a_sound_hop_goes_on_when_the_witness_of_some_of_its_blocks_is_lost` in `tests/test_pieces.py`.
+**Test.** `test_a_sound_hop_goes_on_when_the_witness_of_some_of_its_blocks_is_lost` in `tests/test_known_pieces.py`, expected to fail.
+
+**Known issue.** If some of a hop's blocks lose their only second holder, a verified answer pauses for as long as their prefill takes.

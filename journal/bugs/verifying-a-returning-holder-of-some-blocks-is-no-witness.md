@@ -1,6 +1,6 @@
 # A second holder of some of a hop's blocks is not the witness again after its restart
 
-**Status:** fixed
+**Status:** open (answers)
 
 **Found by** an independent test of verified sessions, on real processes.
 
@@ -9,6 +9,8 @@ The blocks had been named as unverified, but a `witness` event named the hop's o
 
 **Cause.** Once the peer is alone in all blocks, `SoleHolders` joins them into one span, and the session moves to one hop. The rest is by reading: `has_witness_again` in `protocol/src/client/verify/audit/unverified.rs` needs other holders for all of a hop's blocks, and nothing cuts the hop again.
 
-**Fix.** A session keeps its [seams](../pieces.md), so its hops stay cut for a holder that returns. That holder still needs the rows at its first block, which [may be gone](verifying-forgotten-rows-are-needed.md).
+**Tried.** The prototype for [sessions in pieces](verifying-an-answer-hangs-beside-a-holder-of-all-blocks.md) keeps a session's cuts for holders that return.
 
-**Test.** `test_a_second_holder_of_half_the_blocks_confirms_them_again_after_its_restart` in `tests/test_pieces.py`.
+**Test.** `test_a_second_holder_of_half_the_blocks_confirms_them_again_after_its_restart` in `tests/test_known_pieces.py`, expected to fail.
+
+**Known issue.** If a second holder of only some of a hop's blocks restarts, answers under way can stay unverified to their end.

@@ -1,6 +1,6 @@
 # An answer hangs when a large peer is left as the sole holder of scattered blocks
 
-**Status:** fixed
+**Status:** open (waits)
 
 **Found by** an independent test of clients' records under faults.
 
@@ -18,8 +18,8 @@ The same cuts make [a sound hop replay](verifying-a-lost-witness-makes-a-sound-h
 
 **Cause.** A sole holder needs a replica for each stretch of verified or unverified blocks, and each replica keeps its whole output log. A peer has memory for two rows a position, so a session in many pieces fits only a part of its KV cache.
 
-**Fix.** A session's replicas on a peer [count as one log](../pieces.md), and the peer forgets the others' sent rows when it is short of memory. Before that, the answer had only [ceased to keep others out](verifying-a-self-contradiction-closes-the-gateway.md).
+**Tried.** The answer [no longer keeps others out](verifying-a-self-contradiction-closes-the-gateway.md). A prototype counts a session's pieces on a peer as one log, and mends all these cases. It changes the wire, and fails 17 of 3,000 seeds of the fuzzer where today's design fails 14.
 
-**Test.** `an_answer_goes_on_whose_holder_of_all_blocks_is_left_alone_in_scattered_ones` in `crates/protocol/tests/strangers/lapses.rs`, and `pieces.rs` beside it. The table's cases are in `tests/test_pieces.py` and `tests/test_known_research.py`.
+**Test.** `an_answer_goes_on_whose_holder_of_all_blocks_is_left_alone_in_scattered_ones` in `crates/protocol/tests/strangers/lapses.rs`, expected to fail. So are the table's cases, in `tests/test_known_pieces.py` and `tests/test_known_research.py`.
 
-**Cost.** A status has one more byte, and rows that have been forgotten may have to be [computed again](verifying-forgotten-rows-are-needed.md).
+**Known issue.** Where one large peer stands beside several small ones, verified sessions may have only a third of its KV cache or less. Beyond that, prompts, follow-ups and hidden states are refused as `busy`, and an answer can hang after a loss. `--no-verify` avoids it.

@@ -9,14 +9,9 @@ Likewise, when two of four holders crash together they wait 12 to 35 s, and when
 
 **Cause.** A block goes unverified only once it has had no second holder for 4 s (`find_survivors` in `protocol/src/client/verify/census.rs`). A holder with no KV cache counts, so no token passes until it has replayed the session, and it replays one after another.
 
-**Tried.** With four holders, long answers now get [a second spare](../two-of-three.md), and the crash of two holds on real processes. It takes spare KV cache, and as long to fill as the prompts took.
-With two holders there is nowhere to keep one. The restarted holder must compute 4 × 2,000 × 6 × 0.4 ms, so **the last answer waits at least 19 s** if every token stays verified, and only two can be in time.
-[Copying the survivor's KV cache](../kv-copies.md) would take 16 s at 100 Mbit/s and 1.6 s at a gigabit, and was not built.
-
-A witness that cannot confirm a token within 6 s could count as away, and catch up in the background. By an estimate, that would deliver 75 to 700 tokens of each such answer unverified that are verified today,
+**Tried.** Nothing was built. A witness that cannot confirm a token within 6 s could count as away, and catch up in the background. By an estimate, that would deliver 75 to 700 tokens of each such answer unverified that are verified today,
 and whoever can slow a witness could bring it about.
 
 **Test.** `test_answers_resume_in_time_when_two_of_four_holders_crash` and `test_answers_resume_in_time_when_one_of_two_holders_is_back_or_replaced_at_once` in `tests/test_known_waits.py`, expected to fail.
-The second spare has `test_answers_that_have_had_room_and_time_for_second_spares_resume_in_time_when_two_of_four_holders_crash` there.
 
-**Known issue.** If one of two holders restarts at once, or two of four crash before a second spare is ready, long verified answers can wait 10 to 35 s.
+**Known issue.** If one of two holders restarts at once, or two of four crash, long verified answers can wait 10 to 35 s for a new witness.

@@ -15,7 +15,6 @@ mod decimal;
 mod draft;
 mod grammar;
 mod model;
-mod picks;
 mod sampler;
 mod schema;
 
@@ -27,7 +26,6 @@ pub use decimal::Decimal;
 pub use draft::{DraftSession, Drafter};
 pub use grammar::{ForbiddenNumber, Grammar, GrammarCompiler, GrammarError, LarkGrammar};
 pub use model::ChatModel;
-pub use picks::Picks;
 pub use sampler::{Draw, Pick, PickError, Sampler};
 pub use schema::{in_common_terms, with_plain_signs};
 

@@ -18,15 +18,6 @@ pub struct Sampler {
     unsettled: Vec<(Option<ThoughtBudget>, Digest)>,
 }
 
-/// A [`Sampler`]'s state, less the prompt.
-pub(crate) struct Mark {
-    answer: Vec<u32>,
-    grammar: Option<Grammar>,
-    thought_budget: Option<ThoughtBudget>,
-    digest: Digest,
-    unsettled: Vec<(Option<ThoughtBudget>, Digest)>,
-}
-
 /// What a [`Sampler`] makes of an activation.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Draw {
@@ -98,24 +89,6 @@ impl Sampler {
     /// Covers the activation that each of the answer's tokens was picked from.
     pub fn digest(&self) -> Digest {
         self.digest
-    }
-
-    pub(crate) fn mark(&self) -> Mark {
-        Mark {
-            answer: self.history.tokens[self.history.prompt_len as usize..].into(),
-            grammar: self.grammar.clone(),
-            thought_budget: self.thought_budget.clone(),
-            digest: self.digest,
-            unsettled: self.unsettled.clone(),
-        }
-    }
-
-    /// Undoes all picks since the `mark`. The grammar's next step replays the answer.
-    pub(crate) fn return_to(&mut self, mark: Mark) {
-        self.history.tokens.truncate(self.history.prompt_len as usize);
-        self.history.tokens.extend(mark.answer);
-        (self.grammar, self.thought_budget) = (mark.grammar, mark.thought_budget);
-        (self.digest, self.unsettled) = (mark.digest, mark.unsettled);
     }
 
     /// Picks the next token from the last block's output for the token before it.

@@ -130,8 +130,6 @@ pub(crate) enum Command {
     Ask {
         ticket: Ticket,
         request: Box<Request>,
-        /// Its caller chooses the tokens.
-        is_steered: bool,
         /// What its drafts must keep to.
         grammar: Option<Box<Grammar>>,
         /// Nobody has said whether to verify it.

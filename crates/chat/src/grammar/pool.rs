@@ -90,8 +90,6 @@ struct Account {
 pub struct Handle {
     id: u64,
     seat: Seat,
-    /// Whether a sandbox has been told of it. Most copies of a grammar never take a step.
-    is_used: AtomicBool,
 }
 
 /// All that it takes to build an answer's matcher again.
@@ -137,12 +135,11 @@ impl Tenant {
     }
 
     pub fn new_handle(&self) -> Handle {
-        Handle { id: unique_number(), seat: self.seat.clone(), is_used: AtomicBool::new(false) }
+        Handle { id: unique_number(), seat: self.seat.clone() }
     }
 
     /// With no `handle`, it only says whether `lark` compiles.
     pub fn compile(&self, handle: Option<&Handle>, lark: &str) -> Result<(), String> {
-        handle.iter().for_each(|it| it.is_used.store(true, Relaxed));
         let request = || Request::Compile(handle.map(|it| it.id), lark.into());
         self.run(|account| self.call(account, request(), MOST_CPU_TO_BUILD)).map(drop)
     }
@@ -172,7 +169,6 @@ impl Tenant {
         &Recipe { lark, grammar, answer, tokens }: &Recipe<'_>,
     ) -> Outcome {
         let mut call = |request| self.call(account, request, MOST_CPU_TO_BUILD);
-        [grammar, answer].iter().for_each(|it| it.is_used.store(true, Relaxed));
         let copy = Request::Copy { from: grammar.id, to: answer.id };
         let is_lost = matches!(call(copy.clone())?, Ok(Reply::Unknown));
         let compilation = is_lost.then(|| [Request::Compile(Some(grammar.id), lark.into()), copy]);
@@ -292,9 +288,7 @@ impl Process {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        if *self.is_used.get_mut() {
-            lock(&lock(&self.seat).unused).push(self.id);
-        }
+        lock(&lock(&self.seat).unused).push(self.id);
     }
 }
 

@@ -11,7 +11,7 @@ mod writer;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use relay_chat::{Draw, Pick, Picks, Sampler};
+use relay_chat::{Draw, Pick, Sampler};
 use relay_model::{Digest, Logprobs};
 use relay_protocol::{Floats, Request};
 use serde_json::Value;
@@ -55,7 +55,9 @@ struct Generation {
     /// Set while the session is a tap that scores the prompt, or a stem of it.
     scoring: Option<Scoring>,
     /// Set if the gateway has to see each token's logits. Otherwise the last peer samples, and the ring runs ahead.
-    picks: Option<Picks>,
+    sampler: Option<Sampler>,
+    /// The sampler's latest pick, until the session delivers that token.
+    pick: Option<Pick>,
     /// The picks that have been delivered and not yet written. The sampler may take back the last `unsettled` of them.
     held: VecDeque<Pick>,
     unsettled: usize,
@@ -100,7 +102,8 @@ impl Generation {
             caller,
             order,
             choice,
-            picks: sampler.map(Picks::new),
+            sampler,
+            pick: None,
             held: VecDeque::new(),
             unsettled: 0,
             done: None,
@@ -132,8 +135,7 @@ impl Generation {
         } else {
             Request {
                 ignore_eos: order.ignore_eos,
-                caller_chooses: self.picks.is_some(),
-                forbids_ring: order.grammar.is_some() || order.thought_budget.is_some(),
+                caller_chooses: self.sampler.is_some(),
                 is_cut_to_fit: order.is_cut_to_fit,
                 ..Request::new(tokens, order.max_tokens, order.sampling_of(self.choice))
             }
@@ -198,23 +200,24 @@ impl Generation {
                         return Ok(Step::Notice(notice));
                     }
                 }
-                Event::Choose(choice) => {
-                    let token = self.choose(choice.position(), choice.activation().to_vec()).await?;
-                    choice.pick(token).expect("a sampler picks from the vocabulary");
-                }
-                Event::Token(token, digest) => match self.picks.as_mut().map(Picks::confirm).transpose()? {
+                Event::Choose(choice) => match self.choose(choice.activation().to_vec()).await? {
+                    Draw::Token(pick) => {
+                        choice.pick(pick.token).expect("a sampler picks from the vocabulary");
+                        self.pick = Some(pick);
+                    }
+                    Draw::Back(count) => self.go_back(count).await?,
+                },
+                Event::Token(token, digest) => match self.pick.take() {
                     None => return self.write(token, None, digest).await,
-                    Some(Draw::Token(pick)) => {
-                        assert_eq!(pick.token, token, "a session delivers what was last picked");
+                    Some(pick) => {
                         self.unsettled = pick.unsettled;
                         self.held.push_back(pick);
                     }
-                    Some(Draw::Back(count)) => self.go_back(count).await?,
                 },
                 // A session that goes on from an earlier one knows only its own tokens.
                 Event::Done(digest) => {
                     (self.done, self.unsettled) =
-                        (Some(self.picks.as_ref().map_or(digest, |it| it.sampler().digest())), 0);
+                        (Some(self.sampler.as_ref().map_or(digest, Sampler::digest)), 0);
                 }
             }
         }
@@ -239,7 +242,7 @@ impl Generation {
         self.unsettled = 0;
         self.writer.settle_cached();
         let (sampler, session) =
-            self.picks.as_ref().map(Picks::sampler).zip(self.session.as_mut()).expect("both have been asked");
+            self.sampler.as_ref().zip(self.session.as_mut()).expect("both have been asked");
         let generated = sampler.text().len() - self.order.prompt_of(self.choice).len();
         session
             .go_on(
@@ -319,8 +322,7 @@ impl Generation {
         let (mut piece, mut digest) = (Piece::default(), Digest::default());
         if self.order.max_tokens == 1 {
             digest.update(&last_activation);
-            self.choose(self.order.prompt_of(self.choice).len() as u32 - 1, last_activation).await?;
-            let Draw::Token(pick) = self.picks.as_mut().expect("it has just picked").confirm()? else {
+            let Draw::Token(pick) = self.choose(last_activation).await? else {
                 unreachable!("no token is before it")
             };
             piece = self.writer.write(pick.token, Some(pick), digest);
@@ -331,11 +333,11 @@ impl Generation {
         Ok(piece)
     }
 
-    async fn choose(&mut self, position: u32, activation: Vec<f32>) -> Result<u32, ApiError> {
-        let mut picks = self.picks.take().expect("a session asks only if there is a sampler");
-        let (token, picks) =
-            self.caller.compute(move |model| (picks.pick(model, position, &activation), picks)).await?;
-        self.picks = Some(picks);
-        Ok(token)
+    async fn choose(&mut self, activation: Vec<f32>) -> Result<Draw, ApiError> {
+        let mut sampler = self.sampler.take().expect("a session asks only if there is a sampler");
+        let (pick, sampler) =
+            self.caller.compute(move |model| (sampler.pick(model, &activation), sampler)).await?;
+        self.sampler = Some(sampler);
+        Ok(pick?)
     }
 }

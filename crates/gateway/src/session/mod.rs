@@ -312,7 +312,7 @@ impl Session {
             first.or_else(|| self.sequel.clone()).expect("any other stays started");
         let record = self.app.activity.open(self.id, since.into_std())?;
         let events = match request.caller_chooses {
-            true => self.client.steer_ahead(request, grammar),
+            true => self.client.steer_within(request, grammar),
             false => self.client.generate(request).into(),
         };
         (self.started, self.tracker) = (Some((events, record)), Tracker::new());

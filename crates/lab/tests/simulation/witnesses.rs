@@ -84,7 +84,7 @@ fn left_by_the_only_hop(setting: &str) -> Story {
     let settings = [&["expect.verified=true", "peers.3.position_ms=0.3", setting], LONG].concat();
     let mut story = Story::following(without_standbys(), &[[0, 8], [0, 4], [4, 8], [0, 4]], &settings);
     story.run_until_delivered(100);
-    assert_eq!(story.server_of(0), story.server_of(7));
+    assert_eq!(story.session().routes.last().unwrap().chain.len(), 1);
     story.strike_server_of(0, Fault::Leave);
     story
 }
@@ -93,8 +93,7 @@ fn left_by_the_only_hop(setting: &str) -> Story {
 fn a_witness_that_is_to_replace_a_leaving_hop_goes_on_while_the_hop_before_it_catches_up() {
     let mut story = left_by_the_only_hop("expect.where_possible=true");
     let (witness, mut delivered) = (story.witnesses()[1].clone(), 100);
-    let leaver = story.server_of(0);
-    while story.server_of(0) == leaver {
+    while story.session().routes.last().unwrap().chain.len() == 1 {
         delivered += 1;
         story.run_until_delivered(delivered);
     }
@@ -205,19 +204,10 @@ fn a_long_prompt_does_not_wait_for_a_witness_s_thin_uplink() {
     assert!(first_ms < 20_000, "{first_ms} ms, where that link would take 40 s");
 }
 
-/// With witnesses and spares on those two, about six of each run's 80 do.
+/// With witnesses and spares on those two, about six of each run's 80 do. That none may is a known issue's test.
 #[test]
 fn few_of_a_herd_wait_long_when_the_two_peers_that_all_prefer_vanish_together() {
     let runs = runs(include_str!("known_issues/worlds/verified-herd.toml")).take(4);
     let late = Vec::from_iter(runs.map(|run| run.count(Breach::LongWait)));
     assert!(late.iter().sum::<usize>() <= late.len(), "{late:?}");
-}
-
-/// Beside far slower holders, sessions still take both. They then need second spares.
-#[test]
-fn a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops() {
-    let world = include_str!("known_issues/worlds/verified-herd.toml");
-    let slower = world.replace("step_ms = 3.5", "step_ms = 10");
-    let all = runs(&slower).chain(runs(world));
-    all.for_each(|run| run.must_not(Breach::LongWait, "a session waited too long"));
 }

@@ -58,21 +58,6 @@ fn a_large_peer_joins_where_the_only_holder_is_small() {
 }
 
 #[test]
-fn a_small_peer_joins_the_blocks_with_least_cache_although_no_holder_has_much_of_it() {
-    let (front, back) = (Span::new(0, 6), Span::new(6, 12));
-    for seed in 0..3 {
-        let mut swarm = Swarm::new(12, seed);
-        for (count, cache_positions, span) in [(9, 2 * SMALL, front), (8, 4 * SMALL, back)] {
-            swarm.cache_positions = cache_positions;
-            (0..count).for_each(|_| _ = swarm.add_peer(0, Holding::Pinned(span)));
-        }
-        swarm.run_for(15.0);
-        let joiner = add(&mut swarm, SMALL, Holding::Any(6));
-        assert_eq!(swarm.served(joiner), front, "seed {seed}");
-    }
-}
-
-#[test]
 fn peers_of_unequal_caches_come_to_rest() {
     for seed in 0..40 {
         let mut swarm = Swarm::new(12, seed);

@@ -1,6 +1,5 @@
 //! Whether a peer that serves should move. It does so only to lower the [`Score`], so peers that see the same swarm come to rest.
 
-use std::cell::OnceCell;
 use std::cmp::Reverse;
 
 use rand::seq::IteratorRandom;
@@ -10,7 +9,6 @@ use super::coverage::{Coverage, blocks_with_fewer};
 use super::disk::spans;
 use super::layout::Layout;
 use super::search::{Way, way_to_whole_chains};
-use super::supply::Room;
 use crate::{Rng, Span};
 
 /// A move takes the peer out of service for a while, and costs each of its sessions a replay. So the new span must be
@@ -27,8 +25,6 @@ struct Score {
     harms_sessions: bool,
     /// A sole holder has no standby, and in a public swarm no witness.
     no_second_holder: Lack,
-    /// Whether a move for its worth alone takes away room that running sessions were admitted on.
-    leaves_too_little_room: bool,
     is_worth_more: Reverse<bool>,
 }
 
@@ -47,23 +43,13 @@ pub(super) struct Outlook<'a> {
     layout: Layout,
     way: Option<Way>,
     coverage: Coverage,
-    /// Few reviews get as far as to need it.
-    room: OnceCell<Room>,
-    intents: Intents,
 }
 
 impl<'a> Outlook<'a> {
     pub fn new(situation: &'a Situation, intents: Intents) -> Outlook<'a> {
         let layout = situation.layout(intents);
         let way = way_to_whole_chains(&layout, situation.is_swarm_idle());
-        Outlook {
-            situation,
-            layout,
-            way,
-            coverage: situation.coverage(intents),
-            room: OnceCell::new(),
-            intents,
-        }
+        Outlook { situation, layout, way, coverage: situation.coverage(intents) }
     }
 
     /// A span that lowers the score, if one of the few likely ones does.
@@ -111,14 +97,7 @@ impl<'a> Outlook<'a> {
         let is_worth_more = self.coverage.is_better_by(gain, place, me.span);
         let harms_sessions =
             !stays && (sessions.replicas > 0 && !is_worth_more || self.situation.would_strand(place));
-        let room = || self.room.get_or_init(|| self.situation.room(self.intents));
-        Score {
-            no_holder,
-            harms_sessions,
-            no_second_holder,
-            leaves_too_little_room: is_worth_more && room().would_be_short(me.span, place),
-            is_worth_more: Reverse(is_worth_more),
-        }
+        Score { no_holder, harms_sessions, no_second_holder, is_worth_more: Reverse(is_worth_more) }
     }
 
     /// The span that leaves the least shortfall, over a random run of blocks with fewer than `enough` holders. All spare peers choose at once, and should spread out.

@@ -6,18 +6,14 @@ use relay_model::PAGE_POSITIONS;
 
 use super::Server;
 use super::kv_store::Ignore;
-use super::lease::Lapse;
 use super::load::SteadyLoad;
 use super::reputation::Owner;
-use crate::limits::{LAPSE, LATEST_REFUSAL};
+use crate::limits::LAPSE;
 use crate::time::from_ms;
 use crate::{Load, Message, NodeId, Output, Refusal, ReplicaId, Role, Span, Time, Work};
 
 /// A replica has lapsed once it has had no inputs for this many times as long as a page takes through the whole model.
 const LAPSE_PAGES: f32 = 4.0;
-/// Up to these shares of its time for bulk and of its uplink, a peer sees no sign of queues. Steps and copies alone may take that much of a link.
-const CALM_BULK: f32 = 0.125;
-const CALM_UPLINK: f32 = 0.65;
 
 impl Server {
     pub(super) fn let_promises_lapse(&mut self, now: Time) {
@@ -61,16 +57,11 @@ impl Server {
         }
     }
 
-    /// The busier this peer is, the longer the queues are taken to be in which a prompt stands on its way here. False promises cannot
-    /// keep that up, since a peer that they have closed falls idle.
-    fn lapse(&self) -> Lapse {
+    /// How long a replica may go without inputs before it is no longer believed to grow.
+    fn lapse(&self) -> Duration {
         let page_ms =
             self.batcher.speed.cost().block_ms(PAGE_POSITIONS as f32) * f32::from(self.model.blocks);
-        let usual = LAPSE + from_ms(LAPSE_PAGES * page_ms);
-        let beyond = |share: f32, calm: f32| ((share - calm) / (1.0 - calm)).clamp(0.0, 1.0);
-        let busy_share =
-            beyond(self.load.bulk_share, CALM_BULK).max(beyond(self.load.uplink_share, CALM_UPLINK));
-        Lapse { usual, of_prompt: usual + LATEST_REFUSAL.saturating_sub(usual).mul_f32(busy_share) }
+        LAPSE + from_ms(LAPSE_PAGES * page_ms)
     }
 
     pub(super) fn on_close(&mut self, now: Time, from: NodeId, id: ReplicaId, retain: bool) {

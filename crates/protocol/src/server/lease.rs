@@ -2,7 +2,7 @@
 //!
 //! A replica *stalls* after 5 s without inputs, or longer on a slow peer, or less if it has never had any. It then keeps what
 //! it has. If it was answering, only repairs and running sessions may take the room for its growth: for 130 s from its last
-//! inputs, or 30 s if it expires. Inputs make it active again. On a busy peer a prompt may wait up to 28 s for the hops before it.
+//! inputs, or 30 s if it expires. Inputs make it active again.
 //!
 //! It *expires* after 30 s without a spec, or 5 s after its client's connection broke. It then stays until its room is needed,
 //! and must be admitted again to become active.
@@ -21,14 +21,6 @@ const HOARDING_PENALTY: f32 = 4.0;
 const LONGEST_CUT: Duration = Duration::from_secs(300);
 /// How long an answer may stand still while its client renews it. A gateway gives up a caller that does not read a little sooner.
 const LONGEST_PAUSE: Duration = Duration::from_secs(130);
-
-/// How long a replica may go without inputs before it is no longer believed to grow.
-#[derive(Clone, Copy)]
-pub(super) struct Lapse {
-    pub usual: Duration,
-    /// For a prompt whose rows have yet to pass the queues of the hops before this one.
-    pub of_prompt: Duration,
-}
 
 pub(super) struct Lease {
     /// When the replica was granted its present role.

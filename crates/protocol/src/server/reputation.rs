@@ -35,8 +35,8 @@ pub(super) struct Reputation {
     debts: FxHashMap<SourceIp, (f32, Time)>,
     /// In unproven starvation.
     belief: Allowance<BELIEF_RETURNS>,
-    /// The last two clients that found no room, and for how many positions.
-    turned_away: [Option<(NodeId, SourceIp, Time, u32)>; 2],
+    /// The last two clients that found no room.
+    turned_away: [Option<(NodeId, SourceIp, Time)>; 2],
 }
 
 impl Reputation {
@@ -95,16 +95,9 @@ impl Reputation {
         self.debts.get(&address).map_or(0.0, |&(debt, _)| debt)
     }
 
-    pub fn on_turned_away(&mut self, now: Time, (client, address): Owner, positions: u32) {
+    pub fn on_turned_away(&mut self, now: Time, (client, address): Owner) {
         let previous = self.turned_away[0].filter(|&(last, ..)| last != client).or(self.turned_away[1]);
-        self.turned_away = [Some((client, address, now, positions)), previous];
-    }
-
-    /// A client that has got as many `positions` as it was refused no longer goes without.
-    pub fn on_admitted(&mut self, client: NodeId, positions: u32) {
-        for rival in &mut self.turned_away {
-            rival.take_if(|&mut (rival, .., wanted)| rival == client && wanted <= positions);
-        }
+        self.turned_away = [Some((client, address, now)), previous];
     }
 
     /// Whether a client, or its address, holds half of the `capacity` while another goes without. `tenants` are the owner and
@@ -120,8 +113,8 @@ impl Reputation {
             .turned_away
             .iter()
             .flatten()
-            .filter(|&&(rival, _, at, _)| rival != client && now - at < CONTENTION_MEMORY);
-        rivals.any(|&(_, rivals_address, ..)| {
+            .filter(|&&(rival, _, at)| rival != client && now - at < CONTENTION_MEMORY);
+        rivals.any(|&(_, rivals_address, _)| {
             let is_own = |owner: Owner| {
                 if rivals_address == address { owner.0 == client } else { owner.1 == address }
             };
@@ -149,18 +142,6 @@ mod tests {
         let seconds = (100..200).map(|second| Time::ZERO + Duration::from_secs(second));
         let believed = seconds.filter(|&now| reputation.believes_starving(now, stranger, false));
         assert_eq!(believed.count() as u64, UNPROVEN_STARVING.as_secs());
-    }
-
-    #[test]
-    fn a_client_is_over_its_share_only_until_its_rival_has_got_what_it_asked_for() {
-        let (mut reputation, [tenant, rival]) =
-            (Reputation::default(), [1, 2].map(|name| (NodeId([name; 32]), SourceIp(name.into()))));
-        reputation.on_turned_away(Time::ZERO, rival, 100);
-        let is_over_share = [99, 100].map(|positions| {
-            reputation.on_admitted(rival.0, positions);
-            reputation.is_over_share(Time::ZERO, tenant, 1000, [(tenant, 600)].into_iter())
-        });
-        assert_eq!(is_over_share, [true, false]);
     }
 
     #[test]

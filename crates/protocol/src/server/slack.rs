@@ -22,7 +22,7 @@ pub(super) enum Patience {
     Spent,
 }
 
-/// When witnesses' steps become more urgent. An entry that is out of date is dropped once it is the first, which is within a slack.
+/// When witnesses' steps become more urgent. An entry that is out of date is dropped when its time comes, which is within a slack.
 #[derive(Default)]
 pub(super) struct SlackTimers(BinaryHeap<Reverse<(Time, ReplicaId)>>);
 
@@ -36,10 +36,6 @@ impl SlackTimers {
         let Some(slack) = replica.slack().filter(|_| replica.backlog() > 0) else { return };
         if replica.is_asked_for() {
             replica.patience = Patience::Spent;
-        } else if replica.patience == Patience::Unused && replica.backlog() > 1 {
-            // Steps that come together have been gathered by their client.
-            replica.patience = Patience::Ripe(now + slack);
-            self.0.push(Reverse((now + slack, replica.spec.id)));
         } else if replica.patience == Patience::Unused {
             let until = now + slack.mul_f32(GATHERING);
             replica.patience = Patience::Gathering(until);
@@ -49,14 +45,10 @@ impl SlackTimers {
 }
 
 impl Server {
-    /// Makes the steps of witnesses more urgent as their slack runs out. Steps that have been computed wake nobody.
+    /// Makes the steps of witnesses more urgent as their slack runs out.
     pub(super) fn hurry_witnesses(&mut self, now: Time) {
-        while let Some(&Reverse((at, id))) = self.slack_timers.0.peek() {
-            let is_set = |it: &Replica| [Patience::Gathering(at), Patience::Ripe(at)].contains(&it.patience);
-            if now < at && self.table.live.get(&id).is_some_and(|it| is_set(it)) {
-                return;
-            }
-            self.slack_timers.0.pop();
+        while self.slack_timers.wake().is_some_and(|at| at <= now) {
+            let Reverse((at, id)) = self.slack_timers.0.pop().expect("just seen");
             let Some(replica) = self.table.live.get_mut(&id) else { continue };
             replica.patience = match (replica.patience, replica.slack()) {
                 (Patience::Gathering(due), Some(slack)) if due == at => {

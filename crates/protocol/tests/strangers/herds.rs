@@ -133,25 +133,3 @@ fn clients_that_replay_their_own_rows_share_the_downlink_and_are_told_when_their
     });
     assert!(matches!((first, third, told), (70..=85, 20..=28, Some(20..=28))), "{first} {third} {told:?}");
 }
-
-#[test]
-fn a_witness_that_is_a_few_trips_behind_takes_no_replay_s_share_of_the_downlink() {
-    let share_beside = |lacking: u32| {
-        let mut bench = Bench::new();
-        let mut open = |client, length, claim, slack_ms| {
-            let mut spec = bench.spec(length, claim);
-            (spec.open.as_mut().unwrap().span.start, spec.demand.rank) =
-                (2, if claim == REPAIR { u64::MAX } else { 0 });
-            spec.receipts = Some(Receipting { from: 0, slack_ms, round_ms: 0 });
-            let status = bench.give(node(client), &spec).unwrap();
-            let (values, hash) = (vec![1.0; MODEL.info().width].into(), first_hash(2));
-            bench.say(node(client), inputs(spec.id, Rows { values, hash, ..tokens(1, 0..1) }));
-            bench.wait(0.5);
-            status.downlink_percent
-        };
-        open(1, 1 + lacking, REPAIR, Some(80));
-        open(2, ROWS, NEWCOMER, None)
-    };
-    let shares = [20, ROWS].map(share_beside);
-    assert!(matches!(shares, [70..=85, 5..=12]), "{shares:?}");
-}

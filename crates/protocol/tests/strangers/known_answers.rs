@@ -37,7 +37,7 @@ fn a_peer_that_was_frozen_in_a_test_soon_takes_the_next() {
 #[test]
 fn a_peer_that_is_leaving_stays_for_the_test_that_ends_its_last_answer() {
     let (mut bench, client) = (Bench::new(), node(1));
-    let receipts = Some(Receipting { from: 0, slack_ms: None, round_ms: 0 });
+    let receipts = Some(Receipting { from: 0, slack_ms: None });
     let spec = ReplicaSpec { receipts, ..bench.spec(100, NEWCOMER) };
     let spec = bench.start(client, spec, 4).unwrap();
     bench.wait(1.0);

@@ -50,32 +50,6 @@ fn room_that_is_used_is_kept_and_room_that_is_hoarded_is_not() {
     }
 }
 
-/// Were it to lapse, it would lose its turn, and the prompts behind it would be quoted no queue.
-#[test]
-fn only_a_busy_peer_keeps_a_prompt_s_place_while_its_rows_queue_upstream() {
-    let is_kept = |start, others_rows, seconds| {
-        let config = peer_config(PEER, BLOCKS);
-        let mut bench =
-            Bench::serving(PeerConfig { cost: Cost { position_ms: 0.25, ..config.cost }, ..config });
-        let work_for = |bench: &mut Bench, seconds| {
-            for _ in 0..seconds {
-                let spec = bench.open(GREEDY, 1000, NEWCOMER, others_rows).unwrap();
-                bench.close(GREEDY, spec.id);
-                bench.wait(1.0);
-            }
-        };
-        work_for(&mut bench, 30);
-        let mut spec = bench.spec(500, NEWCOMER);
-        spec.open.as_mut().unwrap().span = Span::new(start, BLOCKS.end);
-        let spec = bench.start(MODEST, spec, 0).unwrap();
-        work_for(&mut bench, seconds);
-        bench.give(MODEST, &spec).unwrap().load.compute_queue_ms > 0.0
-    };
-    assert!(is_kept(2, 1000, 12) && !is_kept(2, 1000, 29));
-    assert!(!is_kept(2, 1, 12), "an idle peer has no reason to believe in a queue");
-    assert!(!is_kept(0, 1000, 12), "nothing comes before a first hop");
-}
-
 /// Other holders size their reserves by that figure, and would go on refusing newcomers after the claim has lapsed.
 #[test]
 fn room_is_advertised_as_taken_only_once_its_session_has_begun() {

@@ -15,7 +15,7 @@ const SLACK_MS: u16 = 90;
 fn witness() -> (Bench, ReplicaSpec) {
     let mut bench = Bench::new();
     let spec = bench.spec(1000, REPAIR);
-    let receipts = Some(Receipting { from: 0, slack_ms: Some(SLACK_MS), round_ms: 0 });
+    let receipts = Some(Receipting { from: 0, slack_ms: Some(SLACK_MS) });
     let spec = ReplicaSpec { demand: Demand { length: 1, ..spec.demand }, receipts, ..spec };
     let spec = bench.start(CLIENT, spec, 1).unwrap();
     bench.wait(1.0);
@@ -38,15 +38,6 @@ fn a_witness_computes_the_steps_that_come_close_together_as_one_and_within_its_s
         [2, 3].map(|end| bench.say(CLIENT, inputs(spec.id, rows(&[1; 3][..end], end - 1, 0)))).concat();
     assert_eq!(receipts(&early), [0; 0]);
     assert_eq!(receipts(&bench.wait(f32::from(SLACK_MS) / 1e3)), [3]);
-}
-
-#[test]
-fn a_witness_that_has_computed_its_step_is_not_woken_at_the_end_of_its_slack() {
-    let (mut bench, spec) = witness();
-    let slack_end = bench.now + Duration::from_millis(SLACK_MS.into());
-    bench.say(CLIENT, inputs(spec.id, rows(&[1; 2], 1, 0)));
-    assert_eq!(receipts(&bench.wait(f32::from(SLACK_MS) / 2e3)), [2]);
-    assert!(bench.peer.poll_timeout().is_some_and(|wake| wake > slack_end + Duration::from_millis(1)));
 }
 
 #[test]

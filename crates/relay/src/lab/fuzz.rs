@@ -54,9 +54,6 @@ pub struct Args {
     /// Have answers run to the end of small KV caches of unequal sizes
     #[arg(long)]
     cache_ends: bool,
-    /// Have a few peers of unequal spans, one of which holds all blocks
-    #[arg(long)]
-    unequal: bool,
     /// Compute a model whose rows differ in size from boundary to boundary
     #[arg(long)]
     ragged: bool,
@@ -87,7 +84,6 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
-        unequal,
         ragged,
         strategy,
         trace,
@@ -105,7 +101,6 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         patient,
         drafts,
         cache_ends,
-        unequal,
         ragged,
         strategy,
         trace,

@@ -6,7 +6,6 @@ mod drafts;
 mod key_order;
 mod newer_markup;
 mod overruled;
-mod picks;
 mod quotations;
 mod spellings;
 mod turns;

@@ -62,10 +62,7 @@ fn a_dispute_that_is_computed_again_on_the_same_peers_is_not_called_a_repair() {
 #[should_panic(expected = "shows FalseRoute")]
 fn a_verified_token_comes_through_the_route_that_is_shown() {
     let forging = Options { forge: Some(Forgery::Receipts), drafts: true, ..Options::default() };
-    let unequal = Options { unequal: true, drafts: true, ..liars_by_default() };
-    let seeds =
-        [(104909, unequal.clone()), (100318, unequal), (7702916, forging.clone()), (7703275, forging)];
-    never_show(Symptom::FalseRoute, &seeds);
+    never_show(Symptom::FalseRoute, &[(7702916, forging.clone()), (7703275, forging)]);
 }
 
 fn late() -> Options {

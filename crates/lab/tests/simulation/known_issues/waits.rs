@@ -28,6 +28,16 @@ fn a_herd_resumes_in_time_though_a_full_uplink_has_kept_its_copies_from_filling(
     runs(&world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
+// Known issue: journal/bugs/verifying-a-herd-loses-two-of-three-replicas.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_verified_herd_resumes_in_time_though_its_witnesses_were_lost_with_its_hops() {
+    let world = include_str!("worlds/verified-herd.toml");
+    // Beside far slower holders every seed shows it, and otherwise few do.
+    let slower = world.replace("step_ms = 3.5", "step_ms = 10");
+    runs(&slower).chain(runs(world)).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
 // Known issue: journal/bugs/copies-a-long-context-is-uncovered-while-it-is-copied.md
 #[test]
 #[should_panic(expected = "a session waited too long")]

@@ -180,7 +180,7 @@ mod tests {
     use super::*;
     use crate::activation_log::ActivationLog;
     use crate::client::pipeline::testing::*;
-    use crate::{Message, Output, Span, Spent};
+    use crate::{Class, Message, Output, Span, Spent};
 
     /// Peer 2 reads peer 1, and lacks the awaited row.
     fn waiting() -> Rig {
@@ -212,7 +212,7 @@ mod tests {
         /// The first position of the rows that peer 2 is sent.
         fn passed_on(&mut self) -> Option<u32> {
             let Pipeline { flow, replicas, .. } = &mut self.pipeline;
-            flow.feed(at(9000), &mut self.shared, &progress(), replicas, FEEDING);
+            flow.feed(at(9000), &mut self.shared, &progress(), replicas, Class::Repair, false);
             std::iter::from_fn(|| self.shared.outbox.pop()).find_map(|output| match output {
                 Output::Send { to, message: Message::Inputs { rows, .. }, .. } if to == id(2) => {
                     Some(rows.start)

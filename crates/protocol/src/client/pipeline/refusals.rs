@@ -16,8 +16,6 @@ pub(super) struct Refusals {
     entries: Vec<Entry>,
     /// How often a peer has been full since the session last had a chain.
     full_count: u32,
-    /// The blocks that have been called full in that time, once for each time.
-    full_blocks: Vec<Span>,
     /// The peers that have granted a replica and then lost it since the last token, once for each time.
     forgetful: Vec<NodeId>,
 }
@@ -38,10 +36,6 @@ impl Refusals {
             Refusal::Full(full) if full.overlaps(span) => full,
             Refusal::Full(_) | Refusal::Backlogged | Refusal::NotHeld => span,
         };
-        if matches!(reason, Refusal::Full(_)) {
-            self.full_blocks.drain(..self.full_blocks.len().saturating_sub(MOST_REFUSALS - 1));
-            self.full_blocks.push(blocks);
-        }
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
         self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
@@ -74,15 +68,6 @@ impl Refusals {
 
     pub fn on_chain(&mut self) {
         self.full_count = 0;
-        self.full_blocks.clear();
-    }
-
-    /// The blocks to name for a shortage in those that are `lacking` just now. Holders with room send newcomers away too, while a session
-    /// starves elsewhere. So if none has called those full, it is the blocks that have most often been called so.
-    pub fn blocks_to_name(&self, lacking: Span) -> Span {
-        let times = |blocks: &Span| self.full_blocks.iter().filter(|it| it.overlaps(*blocks)).count();
-        let most_often = || self.full_blocks.iter().copied().max_by_key(times);
-        (times(&lacking) == 0).then(most_often).flatten().unwrap_or(lacking)
     }
 
     /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.
@@ -144,16 +129,5 @@ mod tests {
         assert_eq!(refusals.open_parts(Time::ZERO, peer, Span::new(0, 8)), Some(vec![Span::new(3, 8)]));
         assert!(refusals.are_full(Time::ZERO, Span::new(2, 4)));
         assert_eq!(refusals.open_parts(Time::ZERO + rest, peer, Span::new(0, 8)), None);
-    }
-
-    #[test]
-    fn a_shortage_is_named_for_the_blocks_that_were_most_often_full_unless_its_own_were_too() {
-        let (mut refusals, [front, middle, back]) =
-            (Refusals::default(), [0, 3, 6].map(|it| Span::new(it, it + 3)));
-        assert_eq!(refusals.blocks_to_name(front), front);
-        for span in [middle, middle, back] {
-            refusals.add(Time::ZERO, NodeId([1; 32]), span, Refusal::Full(span), Duration::ZERO);
-        }
-        assert_eq!([front, back].map(|it| refusals.blocks_to_name(it)), [middle, back]);
     }
 }

@@ -36,7 +36,7 @@ pub(super) fn known_holders(
         .map(|advert| (advert.contact.id, advert.span))
 }
 
-/// The known holders that have not told a `pipeline` that they are full, and the peers that may soon be holders. None if more than a few have.
+/// The known holders that have not told a `pipeline` that they are full. None if more than a few have.
 pub(super) fn untried_holders(
     now: Time,
     shared: &Shared,
@@ -47,9 +47,8 @@ pub(super) fn untried_holders(
     refusers.sort_unstable();
     refusers.dedup();
     let blocks = pipeline.blocks();
-    let starting = shared.discovery.membership().starting().filter(move |it| it.cache_positions >= positions);
-    let all = known_holders(shared, blocks, positions).chain(starting.map(move |it| (it.contact.id, blocks)));
-    (refusers.len() <= MOST_DOUBTED_REFUSERS).then(|| all.filter(move |it| !refusers.contains(&it.0)))
+    (refusers.len() <= MOST_DOUBTED_REFUSERS)
+        .then(|| known_holders(shared, blocks, positions).filter(move |it| !refusers.contains(&it.0)))
 }
 
 /// How long a dispute waits for the known-answer test.

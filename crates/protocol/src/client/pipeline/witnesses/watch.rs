@@ -24,10 +24,7 @@ impl Pipeline {
             return None;
         }
         let released = progress.released;
-        // The receipts that a hop has kept for a round say nothing of where that is.
-        let is_owing =
-            |it: &&Replica| owes(it, released.position) && (it.is_witness() || released.due <= now);
-        let step = (released.position, self.replicas.iter().filter(is_owing).count());
+        let step = (released.position, self.replicas.iter().filter(|it| owes(it, released.position)).count());
         let (position, owing) = std::mem::replace(&mut self.witnesses.step, step);
         if step.0 > position {
             self.let_next_witnesses_in(now, progress);
@@ -42,7 +39,7 @@ impl Pipeline {
         let since = since.filter(|_| !self.state.is_broken())?;
         // A hop's receipt for a draft comes a trip later, when that is known to be right.
         let usual = from_ms(progress.pace_ms) + WITNESS_SLACK + shared.lag.slack() / 2;
-        let overdue_at = (since.max(self.witnesses.moved_at) + usual).max(released.due + WITNESS_SLACK);
+        let overdue_at = since.max(self.witnesses.moved_at) + usual;
         if self.witnesses.poller.due(overdue_at) <= now {
             match shared.budget.next_poll(now) {
                 Some(turn) => {
